@@ -1,5 +1,6 @@
 // A flat multiboot image. It starts all vCPUs, and has each call vcpu_main(index) in 64-bit user
-// mode, which runs at native speed even where KVM has to emulate a kernel.
+// mode, which runs at native speed even where KVM has to emulate a kernel. Before that, each calls
+// vcpu_prepare(index) in the kernel's mode, if the guest has one. The index is the APIC's id.
 
 #define WAKE_ADDRESS 0x8000
 #define APIC 0xfee00000
@@ -14,7 +15,7 @@
 header: .long 0x1badb002, 0x10000, -(0x1badb002 + 0x10000)
         .long header, header, 0, 0, start
 
-start:  mov $0xff, %al                  // Mask both PICs: the guest takes no interrupts.
+start:  mov $0xff, %al                  // Mask both PICs: no device interrupts the guest.
         out %al, $0x21
         out %al, $0xa1
         cld
@@ -44,6 +45,8 @@ protected:
         mov %eax, %ds
         mov %eax, %es
         mov %eax, %ss
+        mov APIC + 0x20, %ebx
+        shr $24, %ebx
         mov $0x620, %eax                // PAE and SSE.
         mov %eax, %cr4
         mov $TABLES_ADDRESS, %eax
@@ -58,11 +61,12 @@ protected:
 
         .code64
 long_mode:
-        mov $1, %edi
-        lock xadd %edi, next_index
-        imul $ARENA_BYTES, %rdi, %rax
-        add $ARENAS_ADDRESS + ARENA_BYTES - 8, %rax
-        mov %rax, %rsp
+        mov %ebx, %edi
+        imul $ARENA_BYTES, %rdi, %rsp
+        add $ARENAS_ADDRESS + ARENA_BYTES, %rsp
+        call vcpu_prepare
+        mov %ebx, %edi
+        lea -8(%rsp), %rax
         push $USER_DATA
         push %rax
         push $0x202                     // With interrupts on, KVM takes page faults asynchronously,
@@ -71,22 +75,12 @@ long_mode:
         iretq
 
         .balign 8
+        .globl gdt
 gdt:    .quad 0, 0x00cf9b000000ffff, 0x00cf93000000ffff, 0x00af9b000000ffff
         .quad 0, 0x00cff3000000ffff, 0x00affb000000ffff
 gdt_end:
-next_index:
-        .long 0
 
-// SQLite names these functions of the C library, and has no use for them here.
         .text
-        .irp name, access, acos, acosh, asin, asinh, atan, atan2, atanh, close, cos, cosh, \
-          dlclose, dlerror, dlopen, dlsym, exp, fchmod, fchown, fcntl64, fdatasync, fmod, \
-          fstat64, ftruncate64, getcwd, geteuid, gettimeofday, localtime_r, log, lstat64, mkdir, \
-          mmap64, mremap, munmap, pow, pread64, pthread_create, pthread_join, pwrite64, qsort, \
-          read, readlink, rmdir, sin, sinh, sleep, sqrt, stat64, strtod, tan, tanh, trunc, \
-          unlink, usleep, utime, write, __stack_chk_fail
-        .globl \name
-\name:  mov $1f, %edi
-        jmp fail
-1:      .asciz "SQLite called \name"
-        .endr
+        .weak vcpu_prepare
+vcpu_prepare:
+        ret

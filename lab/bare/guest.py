@@ -83,7 +83,7 @@ class BareGuest:
 
     def follow(self, pid: int) -> None:
         """The guest now runs in the QEMU `pid`."""
-        self._pid = pid
+        self.pid = pid
 
     def await_boot(self, process: Process) -> None:
         try:
@@ -107,7 +107,7 @@ class BareGuest:
             self._order(memory, Command.IDLE)
 
     def memory_file(self) -> Path:
-        for file in procfs.descriptors(self._pid, "qemu_back_mem"):
+        for file in procfs.descriptors(self.pid, "qemu_back_mem"):
             return Path(file)
         raise FileNotFoundError("QEMU has no memory")
 
@@ -125,7 +125,7 @@ class BareGuest:
             for index in range(self.vcpus):
                 if failure := memory.arenas[index].failure:
                     raise WrongData(f"vCPU {index}: {failure.decode(errors='replace')}")
-            if not procfs.identity(self._pid):
+            if not procfs.identity(self.pid):
                 raise WrongData("the guest has crashed")
             return all(arena.obeyed == command for arena in memory.arenas)
 

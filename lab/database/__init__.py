@@ -1,6 +1,8 @@
 """SQLite on real KVM vCPUs under QEMU, for tests and `./dev bench database`. See README.md."""
 
-from .guest import Database, WrongData, why_no_kvm
+from bare import WrongData, why_no_kvm
+
+from .guest import Database
 from .image import Shape
 
 __all__ = ["Database", "Shape", "WrongData", "why_no_kvm"]

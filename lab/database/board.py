@@ -1,20 +1,19 @@
 """The guest's address space, and the structures of guest/board.h."""
 
 import ctypes
-import enum
 
-from rig.units import GiB, KiB, MiB
+from bare.image import HIGH_ADDRESS, words
+from rig.units import KiB, MiB
 
 WINDOW_S = 0.01
 
 # Below the slices, an address is also the offset in the guest's memory.
-IMAGE_ADDRESS = 1 * MiB
 CONTROL_ADDRESS = 4 * MiB
 TABLES_ADDRESS = 4 * MiB + 4 * KiB
 TEXT_ADDRESS = 5 * MiB
 ARENAS_ADDRESS = 8 * MiB
 ARENA_BYTES = 8 * MiB
-SLICES_ADDRESS = 4 * GiB
+SLICES_ADDRESS = HIGH_ADDRESS
 WINDOWS = 1 << 15
 
 # The guest is compiled with these defined.
@@ -22,23 +21,15 @@ MACROS = """CONTROL_ADDRESS TABLES_ADDRESS TEXT_ADDRESS ARENAS_ADDRESS ARENA_BYT
     WINDOWS""".split()
 
 
-class Command(enum.IntEnum):
-    LOAD, IDLE, RUN, CHECK = range(4)
-
-
-def _words(names):
-    return [(name, ctypes.c_uint64) for name in names.split()]
-
-
 class Control(ctypes.Structure):
-    _fields_ = _words("text_bytes slice_bytes load_bytes skewed")
-    _fields_ += _words("interval_ticks start_ticks window_ticks command")
+    _fields_ = words("text_bytes slice_bytes load_bytes skewed")
+    _fields_ += words("interval_ticks start_ticks window_ticks command")
 
 
 class Window(ctypes.Structure):
-    _fields_ = _words("count slowest_ticks")
+    _fields_ = words("count slowest_ticks")
 
 
 class Arena(ctypes.Structure):
-    _fields_ = _words("obeyed ticks rows transactions database_bytes")
+    _fields_ = words("obeyed ticks rows transactions database_bytes")
     _fields_ += [("failure", ctypes.c_char * 216), ("windows", Window * WINDOWS)]

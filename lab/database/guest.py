@@ -1,38 +1,13 @@
 """The SQLite guest, which is directed and read through its own memory."""
 
-import contextlib
-import mmap
-import os
-import subprocess
-import time
 from typing import NamedTuple
 
-from qemu.guest import QEMU, Machine
-from qemu.site import child_of
-from rig import RigError, procfs, wait_until
+from bare import KVM, BareGuest, Command
+from qemu.guest import Machine
 from rig.units import GiB, MiB
 
 from . import board, image
-from .board import WINDOW_S, Command
-
-# qboot starts the guest seconds sooner than SeaBIOS where KVM emulates a guest's firmware.
-_KVM = "-accel kvm -cpu host -nodefaults -display none -no-reboot -bios qboot.rom".split()
-
-
-def why_no_kvm():
-    """Returns None if QEMU can use KVM here, and otherwise what QEMU says."""
-    command = [QEMU, *_KVM, "-S", "-monitor", "stdio"]
-    qemu = subprocess.run(command, input="quit\n", capture_output=True, text=True)
-    return f"there is no usable KVM: {qemu.stderr.strip()}" if qemu.returncode else None
-
-
-def allocated(file):
-    """The bytes of a path or a descriptor that are not holes."""
-    return os.stat(file).st_blocks * 512
-
-
-class WrongData(RigError):
-    """The guest has found that its database is wrong, or has crashed."""
+from .board import WINDOW_S
 
 
 class Timeline(NamedTuple):
@@ -47,38 +22,12 @@ class Timeline(NamedTuple):
     hidden_s: float
 
 
-class Memory:
-    """The guest's memory as one QEMU holds it. Do not use it while the guest moves."""
-
-    def __init__(self, file, vcpus):
-        with open(file, "r+b") as opened:
-            self.bytes = mmap.mmap(opened.fileno(), 0)
-        self.control = board.Control.from_buffer(self.bytes, board.CONTROL_ADDRESS)
-        addresses = (board.ARENAS_ADDRESS + i * board.ARENA_BYTES for i in range(vcpus))
-        self.arenas = [board.Arena.from_buffer(self.bytes, address) for address in addresses]
-
-    def close(self):
-        del self.control, self.arenas, self.bytes
-
-    def clock(self):
-        """Returns a time.time(), and the guest's ticks at that moment."""
-        samples, deadline = [], time.time() + 0.01
-        while (before := time.time()) < deadline or not samples:
-            if self.arenas[0].ticks != (ticks := self.arenas[0].ticks):
-                samples.append((time.time() - before, before, ticks))
-            elif before > deadline + 10:
-                raise WrongData("the guest's clock stands still")
-        return min(samples)[1:]
-
-
-class Database(Machine):
-    """A guest of that Shape. The caller sets its huge pages aside.
-
-    Its methods find the guest in the QEMU that was booted, until follow() names another.
-    """
+class Database(BareGuest, Machine):
+    """A guest of that Shape. The caller sets its huge pages aside."""
 
     def __init__(self, site, shape):
-        super().__init__(site)
+        BareGuest.__init__(self, board, shape.vcpus)
+        Machine.__init__(self, site)
         self.shape = shape
         # On small pages the guest may be far larger than this machine. Should a mover fill its
         # holes, the move fails and the machine lives.
@@ -87,72 +36,22 @@ class Database(Machine):
         backend = f"memory-backend-file,id=ram,size={shape.memory},mem-path={folder},share=on"
         self.image = image.build(shape, self._rig.directory / "database.bin")
         self.command = [
-            *(site.qemu, *_KVM, "-smp", str(shape.vcpus), "-m", f"{shape.memory // MiB}M"),
+            *(site.qemu, *KVM, "-smp", str(shape.vcpus), "-m", f"{shape.memory // MiB}M"),
             *("-object", backend, "-machine", "q35,smm=off,memory-backend=ram"),
             *("-kernel", str(self.image)),
         ]
         self.install()
-
-    def follow(self, pid):
-        """The guest now runs in the QEMU `pid`."""
-        self._pid = pid
-
-    def await_boot(self, process):
-        try:
-            self.await_load(child_of(process))
-        except WrongData as error:
-            raise WrongData(process.failure(f"did not boot: {error}")) from None
-
-    def await_load(self, pid):
-        """Returns once the guest in the QEMU `pid` has loaded its databases."""
-        self.follow(pid)
-
-        def has_memory():
-            if not procfs.identity(pid):
-                raise WrongData("QEMU has exited")
-            with contextlib.suppress(OSError):
-                return allocated(self.memory_file()) > board.ARENAS_ADDRESS
-
-        wait_until(has_memory, "the guest to boot")
-        with self.memory() as memory:
-            self._await(memory, Command.IDLE)
-
-    def memory_file(self):
-        for file in procfs.descriptors(self._pid, "qemu_back_mem"):
-            return file
-        raise FileNotFoundError("QEMU has no memory")
-
-    def memory(self):
-        """Returns the Memory, for use in a `with`."""
-        try:
-            return contextlib.closing(Memory(self.memory_file(), self.shape.vcpus))
-        except OSError:
-            raise WrongData("the guest's QEMU has exited") from None
-
-    def _await(self, memory, command):
-        def obeyed():
-            for index in range(self.shape.vcpus):
-                if failure := memory.arenas[index].failure:
-                    raise WrongData(f"vCPU {index}: {failure.decode(errors='replace')}")
-            if not procfs.identity(self._pid):
-                raise WrongData("the guest has crashed")
-            return all(arena.obeyed == command for arena in memory.arenas)
-
-        memory.control.command = command
-        wait_until(obeyed, f"the guest to {command.name.lower()}")
 
     def run(self):
         """Returns once every vCPU runs transactions."""
         with self.memory() as memory:
             if not memory.control.window_ticks:
                 self._set_clock(memory)
-            self._await(memory, Command.RUN)
+            self._order(memory, Command.RUN)
 
     def _set_clock(self, memory):
-        earlier, earlier_ticks = memory.clock()
-        time.sleep(0.2)
+        self._hertz = memory.hertz()
         self._start, ticks = memory.clock()
-        self._hertz = (ticks - earlier_ticks) / (self._start - earlier)
         memory.control.start_ticks = ticks
         memory.control.window_ticks = round(WINDOW_S * self._hertz)
         if rate := self.shape.rate:
@@ -164,8 +63,8 @@ class Database(Machine):
         Returns the guest's `rows`, `transactions` and `database_bytes`.
         """
         with self.memory() as memory:
-            self._await(memory, Command.IDLE)
-            self._await(memory, Command.CHECK)
+            self._order(memory, Command.IDLE)
+            self._order(memory, Command.CHECK)
             names = ("rows", "transactions", "database_bytes")
             return {name: sum(getattr(arena, name) for arena in memory.arenas) for name in names}
 

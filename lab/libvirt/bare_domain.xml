@@ -1,4 +1,4 @@
-<!-- The SQLite guest of lab/database, which has no kernel and needs no device. -->
+<!-- A guest of lab/bare, which has no kernel and needs no device. -->
 <domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>$name</name>
   <memory unit='MiB'>$mib</memory>

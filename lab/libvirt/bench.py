@@ -9,54 +9,25 @@ from pathlib import Path
 from bench.clock import set_link_cores_aside
 from database import Database, Shape, figures, report, why_no_kvm
 from rig import Rig, RigError
-from rig.link import Link
-from rig.process import JsonProcess
 from rig.units import MiB
 
-from . import EMULATOR, NATIVE, Cloud, Domain, Move
+from . import EMULATOR, NATIVE, Cloud, Move
+from .bare_domain import boot_bare
+from .detour import Detour
 from .vcpu_log import VcpuLog
 
 MOVERS = {"pageferry": EMULATOR, "qemu": NATIVE}
 _GBIT = 25
 _WARM_UP_S = 1
-_LIBVIRTS_PORT = 49152
-
-
-class _Detour(Link):
-    """Leads to a host's own ports from another address, as libvirt and the agents need."""
-
-    def __init__(self, cloud, to, **options):
-        self.address = cloud.place().address
-        program, log = cloud.rig.programs / "pageferry-link", cloud.rig.directory / "link.log"
-        super().__init__(program, log, to, wrapper=cloud.in_network, **options)
-        cloud.rig.links.append(self)
-
-    def _start(self, command, log, to):
-        ports = (to.agent.endpoint.urgent_port, to.agent.endpoint.bulk_port, _LIBVIRTS_PORT)
-        for kind, port in zip(("urgent", "bulk", "bulk"), ports):
-            command += ["--route", f"{kind}:{self.address}:{port}:{to.address}:{port}"]
-        self.process = JsonProcess(command, log)
-        self._reply()
-
-
-def _boot(host, cloud, shape, emulator):
-    domain = Domain(cloud, mib=shape.memory // MiB, vcpus=shape.vcpus, emulator=emulator)
-    if domain.memory != "huge":
-        raise RigError("this machine has too few huge pages")
-    guest = Database(cloud, shape)
-    domain.template = Path(__file__).with_name("database.xml")
-    domain.fields["kernel"] = cloud.store(guest.image)
-    host.virsh("create", domain.xml())
-    guest.await_load(host.qemu(domain.name))
-    return domain, guest
 
 
 def _run_once(shape, mover, flags, downtime_ms, give_up, cores, settings):
     with Rig(tls=False, config={"link.rate": f"{_GBIT}Gbit", **settings}) as rig:
         cloud = Cloud(rig)
         alpha, beta = cloud.hosts("alpha", "beta")
-        link = _Detour(cloud, beta, gbit=_GBIT, cores=cores)
-        domain, guest = _boot(alpha, cloud, shape, MOVERS[mover])
+        link = Detour(cloud, cloud.place().address, beta, gbit=_GBIT, cores=cores)
+        guest = Database(cloud, shape)
+        domain = boot_bare(cloud, alpha, guest, guest.image, shape.memory, MOVERS[mover])
         alpha.virsh("migrate-setmaxdowntime", domain.name, downtime_ms)
         guest.run()
         time.sleep(_WARM_UP_S + figures.BEFORE_S)

@@ -4,15 +4,6 @@
 
 #include "board.h"
 
-void fail(const char* what) {
-  volatile struct Arena* mine = arena();
-  size_t length = 0;
-  while (what[length] && length < sizeof mine->failure - 1) ++length;
-  // Backwards, so that the harness sees all of it or nothing.
-  while (length--) mine->failure[length] = what[length];
-  for (;;) __builtin_ia32_pause();
-}
-
 // Memory and strings.
 
 typedef char Vector __attribute__((vector_size(16), aligned(1)));
