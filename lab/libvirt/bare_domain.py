@@ -1,5 +1,6 @@
 """A domain around a guest without a kernel; see lab/bare/README.md."""
 
+import os
 from pathlib import Path
 
 from bare import BareGuest
@@ -20,6 +21,8 @@ def boot_bare(
         raise RigError("this machine has too few huge pages")
     domain.template = Path(__file__).with_suffix(".xml")
     domain.fields["kernel"] = cloud.store(image)
+    # Otherwise libvirt gives QEMU all of the machine's cores, the link's among them.
+    domain.fields["cores"] = ",".join(map(str, os.sched_getaffinity(0)))
     host.virsh("create", domain.xml())
     guest.await_load(host.qemu(domain.name))
     return domain

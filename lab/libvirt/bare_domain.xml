@@ -3,7 +3,7 @@
   <name>$name</name>
   <memory unit='MiB'>$mib</memory>
   <memoryBacking>$backing</memoryBacking>
-  <vcpu>$vcpus</vcpu>
+  <vcpu cpuset='$cores'>$vcpus</vcpu>
   <os>
     <type arch='x86_64' machine='pc-q35-7.2'>hvm</type>
     <loader type='rom'>/usr/share/qemu/qboot.rom</loader>
