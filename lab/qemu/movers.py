@@ -24,7 +24,7 @@ class Pageferry:
         self.alpha.wait(self._name, lambda migration: migration.outcome == "completed")
 
 
-def _use_tls(rig, monitor, host, role):
+def use_tls(rig, monitor, host, role):
     """Gives QEMU the certificate that an agent would have, under the names that it expects."""
     folder, files = rig.directory / f"{role}-tls", rig.certificate(host)
     folder.mkdir()
@@ -52,8 +52,8 @@ class Qemu:
             monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
         self.source.execute("migrate-set-parameters", self.limits)
         if site.rig.tls:
-            _use_tls(site.rig, self.source, "alpha", "client")
-            _use_tls(site.rig, self.destination, "beta", "server")
+            use_tls(site.rig, self.source, "alpha", "client")
+            use_tls(site.rig, self.destination, "beta", "server")
         to = Endpoint("beta", "127.0.0.1")
         self.destination.execute("migrate-incoming", {"uri": f"tcp:{to.address}:{to.urgent_port}"})
         self.link = site.link(to, **link_options)

@@ -5,7 +5,17 @@ import importlib
 
 from rig import run_tool
 
-_TRIALS = ("kernel-queue", "throttle", "size", "cost", "dry-run", "link", "deltas", "plot")
+_TRIALS = (
+    "kernel-queue",
+    "throttle",
+    "size",
+    "cost",
+    "dry-run",
+    "link",
+    "roofline",
+    "deltas",
+    "plot",
+)
 
 
 def main():

@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 from rig import Rig, RigError
+from roofline.window import cpu_seconds
 
 from . import common
 
@@ -35,8 +36,7 @@ def _idle():
 
 
 def _cpu_ns(host):
-    # The clock of a whole process, as clock_getcpuclockid() makes it. /proc counts only in ticks.
-    return time.clock_gettime_ns(~host.process.pid << 3 | 2)
+    return 1e9 * cpu_seconds(host.process.pid)
 
 
 def _scheduled(host):
