@@ -14,6 +14,7 @@ _USUAL_GBIT = 25
 # As many as an agent has bulk lanes.
 _CONNECTIONS = 8
 _WARM_UP_S, _TRIAL_S = 0.2, 0.4
+_TCP_CONGESTION = 13
 
 
 def _send(connection: socket.socket, until: float) -> None:
@@ -43,7 +44,7 @@ def prove(link: dict[str, Any], cores: list[int] | None) -> dict[str, float]:
             senders = [socket.socket() for _ in range(_CONNECTIONS)]
             for sender in senders:
                 # BBR would take longer than this to find the rate.
-                sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+                sender.setsockopt(socket.IPPROTO_TCP, _TCP_CONGESTION, b"cubic")
                 sender.connect((emulator.host, emulator.ports[0]))
                 threads.submit(_discard, server.accept()[0])
             began = time.monotonic() + _WARM_UP_S

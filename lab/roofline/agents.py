@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from rig import Rig, RigError
-from rig.host import Host
 from rig.units import KiB, format_size
 
 from .stages import Profiler
@@ -26,8 +25,8 @@ class Bench(NamedTuple):
     settings: dict[str, Any]
 
 
-def _host(rig: Rig, name: str, cores: list[int]) -> Host:
-    host: Host = rig.host(name, start=False)
+def _host(rig: Rig, name: str, cores: list[int]) -> Any:
+    host = rig.host(name, start=False)
     host.confine(cores)
     host.start()
     return host

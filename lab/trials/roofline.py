@@ -50,7 +50,7 @@ def run(arguments: argparse.Namespace) -> None:
     builds = {"": PROGRAMS}
     if arguments.against:
         builds[f" of {arguments.against.name}"] = arguments.against.resolve() / "build/release/bin"
-    parts = arguments.only or _PARTS
+    parts = arguments.only or list(_PARTS)
 
     with contextlib.closing(HeldPages()) as pages:
         if not pages.hold(Counter({2 * MiB: 2 * bench.memory})):
@@ -91,12 +91,12 @@ _Cases = dict[str, tuple[Callable[[], Window], float]]
 
 def _cases(bench: agents.Bench, builds: dict[str, Path], parts: list[str]) -> _Cases:
     cases: _Cases = {}
-    for part, name, measure, unit in (
-        ("first-pass", "first pass{}, Gbit", agents.first_pass, _GBIT),
-        ("patches", "patches{}, million/s", agents.patches, _MILLIONS),
-    ):
-        for label, programs in builds.items() if part in parts else ():
-            cases[name.format(label)] = functools.partial(measure, bench, programs), unit
+    for label, programs in builds.items() if "first-pass" in parts else ():
+        name = f"first pass{label}, Gbit"
+        cases[name] = functools.partial(agents.first_pass, bench, programs), _GBIT
+    for label, programs in builds.items() if "patches" in parts else ():
+        name = f"patches{label}, million/s"
+        cases[name] = functools.partial(agents.patches, bench, programs), _MILLIONS
     for tls in (True, False) if "qemu" in parts else ():
         name = f"multifd {'with' if tls else 'without'} TLS, Gbit"
         cases[name] = functools.partial(multifd.measure, bench, PROGRAMS, tls), _GBIT
