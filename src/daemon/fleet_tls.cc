@@ -62,12 +62,12 @@ std::shared_ptr<grpc::ChannelCredentials> for_grpc(const Credentials& credential
 
 }  // namespace
 
-Result<Credentials> Credentials::load(const TlsFiles& files) {
+Result<Credentials> Credentials::load(const TlsFiles& files, TlsContext::Use use) {
   auto read = [&] {
     return std::array{read_all(files.ca), read_all(files.certificate), read_all(files.key)};
   };
   auto pems = read();
-  TlsContext checked = PF_TRY(files.load());
+  TlsContext checked = PF_TRY(files.load(use));
   if (pems != read()) return fail("the certificates changed while they were read; try again");
   return Credentials{checked.name(), pems[0], pems[1], pems[2], checked};
 }

@@ -17,7 +17,8 @@ inline constexpr uint16_t kPlannerPort = 7430;
 
 struct Credentials {
   // Also checks that the three files belong together.
-  static Result<Credentials> load(const TlsFiles& files);
+  static Result<Credentials> load(const TlsFiles& files,
+                                  TlsContext::Use use = TlsContext::Use::kPeer);
 
   std::string name;  // The first in the certificate.
   // In PEM form.

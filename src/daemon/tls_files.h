@@ -8,7 +8,9 @@ namespace pageferry {
 
 // A table of a configuration that says who this process is, and whom it trusts.
 struct TlsFiles {
-  Result<TlsContext> load() const { return TlsContext::load(ca, certificate, key, crl); }
+  Result<TlsContext> load(TlsContext::Use use = TlsContext::Use::kPeer) const {
+    return TlsContext::load(ca, certificate, key, crl, use);
+  }
 
   std::filesystem::path ca = "/etc/pageferry/ca.crt";
   std::filesystem::path certificate = "/etc/pageferry/host.crt";

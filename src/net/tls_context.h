@@ -18,12 +18,15 @@ namespace pageferry {
 // Any thread may use it. Copies share one context, and streams may outlive it.
 class TlsContext {
  public:
+  // One that is only ever a client needs neither serverAuth nor a name.
+  enum class Use : uint8_t { kPeer, kOnlyClient };
+
   // Reads the PEM files, and checks the certificate as a peer would. `crl` lists revoked
   // certificates, unless it is empty. Errors are kInvalid.
   static Result<TlsContext> load(const std::filesystem::path& ca,
                                  const std::filesystem::path& certificate,
                                  const std::filesystem::path& key,
-                                 const std::filesystem::path& crl = {});
+                                 const std::filesystem::path& crl = {}, Use use = Use::kPeer);
 
   // What Stream::peer_name() says at the other end.
   const std::string& name() const { return name_; }

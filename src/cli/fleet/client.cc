@@ -49,6 +49,8 @@ OrFailure<FleetClient> FleetClient::open(const FleetOptions& options) {
   in.path("tls.crl", tls.crl);
   for (const std::string& planner : planners) {
     if (!planner.contains('=')) in.reject("planners", "must list \"CELL=HOST[:PORT]\"");
+    if (Result<> sound = check_address(planner.substr(planner.find('=') + 1)); !sound)
+      in.reject("planners", sound.error().message);
   }
   PF_TRY(in.finish());
   Credentials credentials = PF_TRY(Credentials::load(tls));
@@ -112,7 +114,6 @@ grpc::Status FleetClient::add_ticket(Stub& stub, grpc::ClientContext& context, u
   own.set_deadline(context.deadline());
   v1::Ticket ticket;
   grpc::Status status = stub.GetTicket(&own, {}, &ticket);
-  if (status.error_code() == grpc::UNIMPLEMENTED) return grpc::Status::OK;
   ticket.set_order(order);
   if (status.ok()) context.AddMetadata(kTicketKey, ticket.SerializeAsString());
   context.set_deadline(std::chrono::system_clock::now() + kCallTimeout);

@@ -19,7 +19,7 @@ Result<PlannerConfig> load_planner_config(const std::filesystem::path& file) {
   in.path("tls.key", config.tls.key);
   in.path("tls.crl", config.tls.crl);
 
-  in.words("etcd.members", config.etcd.members);
+  in.addresses("etcd.members", config.etcd.members);
   in.path("etcd.ca", config.etcd.ca);
   in.path("etcd.certificate", config.etcd.certificate);
   in.path("etcd.key", config.etcd.key);
@@ -28,9 +28,9 @@ Result<PlannerConfig> load_planner_config(const std::filesystem::path& file) {
   in.number("limits.moves_per_link", limits.moves_per_link, 1, kMaxMigrations);
   in.number("limits.big_moves_per_link", limits.big_moves_per_link, 1, kMaxMigrations);
   in.size("limits.big_vm", limits.big_vm, kMiB, kMaxVmBytes);
-  in.text("limits.group_separators", limits.group_separators);
+  in.text_or_none("limits.group_separators", limits.group_separators);
   in.number("limits.unplanned_reboots", limits.unplanned_reboots, 0, 10'000);
-  in.text("metrics.listen", config.metrics.listen);
+  in.address("metrics.listen", config.metrics.listen);
   PF_TRY(in.finish());
 
   if (config.cell.empty() || config.etcd.members.empty()) {

@@ -2,6 +2,8 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include "daemon/log.h"
+
 namespace pageferry::fleet {
 namespace {
 
@@ -43,7 +45,12 @@ Result<Reply> Etcd::call(auto attempt) {
   grpc::Status status = attempt(member, &context, &reply);
   if (status.ok()) return reply;
   current_ = (current_ + 1) % members_.size();
-  return fail("asking etcd at {}: {}", member.address, status.error_message());
+  bool is_full = status.error_code() == grpc::RESOURCE_EXHAUSTED;
+  return fail(
+      "asking etcd at {}: {}{}", member.address, status.error_message(),
+      is_full
+          ? "; if it is at its quota, compact and defragment it, and then `etcdctl alarm disarm`"
+          : "");
 }
 
 Result<int64_t> Etcd::grant_lease(Duration time) {
@@ -52,7 +59,14 @@ Result<int64_t> Etcd::grant_lease(Duration time) {
   auto grant = [&](Member& member, auto* context, auto* reply) {
     return member.leases->LeaseGrant(context, request, reply);
   };
-  return PF_TRY(call<etcd::LeaseResponse>(grant)).id();
+  etcd::LeaseResponse lease = PF_TRY(call<etcd::LeaseResponse>(grant));
+  if (lease.ttl() > request.ttl()) {
+    log::warn(
+        "etcd grants no lease as short as asked, so a failover takes longer; lower its "
+        "--election-timeout",
+        {{"asked_s", request.ttl()}, {"granted_s", lease.ttl()}});
+  }
+  return lease.id();
 }
 
 Result<bool> Etcd::renew_lease(int64_t lease) {

@@ -62,6 +62,8 @@ class Leader {
   void complain(const Error& error);
   void give_orders(std::stop_token stop);
   bool holds_lease() const PF_REQUIRES(mutex_);
+  // Adds what etcd has just failed with, if it has.
+  std::string with_trouble(std::string_view text) const PF_REQUIRES(mutex_);
   Result<> check_active() const PF_REQUIRES(mutex_);
   // Waits a moment for `settled` to return true or fail, all within the present term.
   Result<> await(ScopedLock& lock, std::string_view what,
@@ -83,6 +85,8 @@ class Leader {
   bool dispatcher_has_run_ PF_GUARDED_BY(mutex_) = true;
   std::optional<Cell> cell_ PF_GUARDED_BY(mutex_);
   Instant next_refusal_ PF_GUARDED_BY(mutex_);  // When one is next worth a line in the log.
+  std::string trouble_ PF_GUARDED_BY(mutex_);
+  Instant trouble_until_ PF_GUARDED_BY(mutex_);
   Instant lease_expiry_ PF_GUARDED_BY(mutex_);
   v1::SealedIntent stored_ PF_GUARDED_BY(mutex_);
   std::map<std::string, AgentStream*> streams_ PF_GUARDED_BY(mutex_);

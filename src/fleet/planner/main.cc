@@ -21,7 +21,7 @@ struct Keys {
 
 Result<Keys> load_keys(const PlannerConfig& config) {
   Credentials own = PF_TRY(Credentials::load(config.tls));
-  Credentials for_etcd = PF_TRY(Credentials::load(config.etcd));
+  Credentials for_etcd = PF_TRY(Credentials::load(config.etcd, TlsContext::Use::kOnlyClient));
   if (own.name != planner_name(config.cell)) {
     return fail(Error::Kind::kInvalid,
                 "{} is not for this cell's planners; make one with `pageferry certs planner {}`",
