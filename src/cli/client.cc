@@ -37,7 +37,7 @@ OrFailure<v1::Migration> Client::status(const std::string& id_or_vm, Duration ti
   return call(&Stub::GetMigration, ref_to(id_or_vm), timeout);
 }
 
-// The command waits itself, since an older agent does not, and any may be restarted meanwhile.
+// The command waits itself, since the agent may be restarted meanwhile.
 OrFailure<v1::Migration> Client::cancel(const std::string& id_or_vm) {
   v1::CancelRequest request;
   request.set_id_or_vm(id_or_vm);

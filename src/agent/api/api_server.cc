@@ -223,7 +223,6 @@ class Service final : public v1::Agent::Service {
   }
 
   Status Examine(ServerContext*, const v1::ExamineRequest*, v1::Examination* reply) override {
-    if (!examine_) return {grpc::UNIMPLEMENTED, ""};
     *reply = examine_();
     return Status::OK;
   }

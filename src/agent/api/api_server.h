@@ -25,9 +25,9 @@ class ApiServer {
 
   using Examine = std::function<v1::Examination()>;
 
-  // `control` must outlive the server. Without `examine`, that call is answered as by an older
-  // agent.
-  ApiServer(UnixListener listener, Control& control, Examine examine = {});
+  // `control` must outlive the server.
+  ApiServer(
+      UnixListener listener, Control& control, Examine examine = [] { return v1::Examination(); });
   ~ApiServer();
 
  private:
