@@ -229,3 +229,14 @@ def test_the_active_planner_tells_of_a_drain_that_is_stuck(rig):
     wait_until(lambda: expected.items() <= scrape(active.address, PLANNER_PORT).items(), expected)
     (standby,) = set(plane.planners["east"]) - {active}
     assert scrape(standby.address, PLANNER_PORT)['pageferry_planner_active{cell="east"}'] == 0
+
+
+def test_every_program_and_the_metrics_give_the_version_that_the_build_was_given(rig, a):
+    """The package's own build checks the same of the version that it passes."""
+    built = (rig.programs.parent / "build.ninja").read_text()
+    (version,) = set(re.findall(r'-DPAGEFERRY_VERSION=\\"(.*?)\\"', built))
+    assert re.fullmatch(r"[\d.]+\+\w+", version)
+    for program in ("pageferry", "pageferry-agent", "pageferry-planner"):
+        said = subprocess.check_output([rig.programs / program, "--version"], text=True)
+        assert said.splitlines()[0] == f"{program} {version}"
+    assert scrape(a.endpoint.address)[f'pageferry_build_info{{version="{version}"}}'] == 1

@@ -73,7 +73,7 @@ pageferry_library(agent
   LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm pf_facts PkgConfig::XXHASH ${GRPC_REFLECTION})
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
-target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
 target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
 install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 

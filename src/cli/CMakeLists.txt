@@ -43,7 +43,7 @@ pageferry_library(cli
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)
 set_target_properties(pageferry-cli PROPERTIES OUTPUT_NAME pageferry)
-target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(pageferry-cli PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
 target_link_libraries(pageferry-cli PRIVATE pf_cli CLI11::CLI11)
 install(TARGETS pageferry-cli)
 

@@ -10,6 +10,6 @@ pageferry_library(daemon
     pf_net pf_os pf_proto nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus
     PkgConfig::PROMETHEUS PkgConfig::SYSTEMD)
 set_source_files_properties(metrics_server.cc
-  PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PROJECT_VERSION}")
+  PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
 
 pageferry_test(daemon SOURCES log_test.cc)

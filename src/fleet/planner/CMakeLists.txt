@@ -3,7 +3,7 @@ pageferry_library(planner
   LINKS pf_daemon pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)
-target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
 target_link_libraries(pageferry-planner PRIVATE pf_planner CLI11::CLI11)
 install(TARGETS pageferry-planner DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
