@@ -7,25 +7,27 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from link.emulator import Emulator, Ends
-from rig.units import KiB, MiB
+from rig.units import MiB
 
 # Up to this rate, being late at p99 is all that has been seen to go wrong.
 _USUAL_GBIT = 25
 # As many as an agent has bulk lanes.
 _CONNECTIONS = 8
+# Threads take the interpreter's lock after each call, which allows only 25,000 calls a second.
+_CALL_BYTES = 8 * MiB
 _WARM_UP_S, _TRIAL_S = 0.2, 0.4
 _TCP_CONGESTION = 13
 
 
 def _send(connection: socket.socket, until: float) -> None:
-    data = bytes(256 * KiB)
+    data = bytes(_CALL_BYTES)
     with connection:
         while time.monotonic() < until:
             connection.sendall(data)
 
 
 def _discard(connection: socket.socket) -> None:
-    untouched = bytearray(MiB)
+    untouched = bytearray(_CALL_BYTES)
     with connection, contextlib.suppress(ConnectionError):
         while connection.recv_into(untouched, 0, socket.MSG_TRUNC | socket.MSG_WAITALL):
             pass
