@@ -1,19 +1,21 @@
 # A domain that libvirt had left paused was said to run on
 
-**Partly fixed.** Cost: `status` of a domain's latest move asks libvirtd if that move failed after a pause, and waits a second for one that is stalled. Of a domain it says "stays at the source", and no longer "runs on".
+**Fixed.** Cost: each QEMU has one more thread and one more connection to its agent, and sends a packet at each stop and start.
 
 Found by an independent tester. After the offer of a running domain, its `virsh` died or the source's libvirtd restarted, and then the destination's copy ended. libvirt leaves the domain paused until `virsh resume`, as [the guide](../../../docs/libvirt.md#when-a-daemon-dies) says.
-But `status` said that it ran on at the source. Nothing was lost.
+But `status` said that it ran on at the source, and `list --vms` called every VM `running` that was at rest on the host. Nothing was lost.
 
-**Cause.** Once libvirt has heard "completed", the adapter's `resume` leaves the running to libvirt, and succeeds. The library notes a run for any `resume` that succeeds at a source.
+**Cause.** A move's record predicted whether the VM runs. Once libvirt has heard "completed", the adapter's `resume` leaves the running to libvirt, and succeeds. At that moment nobody can tell whether libvirt's `cont` will follow.
 
-**Fix.** `status` says `STILL PAUSED`, and a watch exits with 17, while libvirtd says that a migration has paused the domain and that it has no job for it. In the ordinary failure its job lasts until it has run the domain.
-Since libvirtd may not answer, `status` never says of a domain that it runs.
+**The first fix, which was not enough.** `status` asked libvirtd whether a migration had paused the domain, and whether it still had a job. While libvirtd was down or stalled, a watch exited with 10. And libvirtd does not say *which* migration, so a stale copy that QEMU's own had left later was laid on our move, with the advice to resume it.
 
-**Not chosen.** To note it in the ledger. At its `resume` the adapter cannot tell whether libvirt's `cont` will follow.
+**Fix.** QEMU [tells its agent](../../decisions/facts-from-qemu.md) of each stop and start, with the time. An ending says only which host has the VM.
+- `list --vms` says `paused`. A domain with another emulator is asked about at libvirtd, and is `running or paused` while that is away.
+- `status` adds `paused now` to a VM's latest move, if that has left it here.
+- It says `STILL PAUSED` if the guest stopped during that move, and has not run 3 s after its end. A watch waits for that verdict, and exits with 17.
 
-**What stays.** While libvirtd is down or stalled, a watch still exits with 10, as a tester showed: `test_a_watch_tells_of_such_a_domain_while_libvirtd_is_down` is expected to fail. To exit with 15 then would also do so after every ordinary failure on a host whose libvirtd is slow.
-A later migration of QEMU's own can leave the domain in the same state while it runs elsewhere, so the advice is to resume it only if it runs nowhere else. A tester showed that too, and `test_a_copy_that_qemus_own_migration_has_left_is_not_laid_on_an_earlier_move` is expected to fail.
-The blackout's figure ends at that `resume`. `list` does not ask libvirtd, a fleet learns of it by [a refused order](../fleet/drain-moved-a-domain-left-paused.md), and `list --vms` calls every VM `running` that is at rest on the host, paused or not.
+**Not chosen.** `STILL PAUSED` from the first moment: after every ordinary failure, libvirt's `cont` comes some milliseconds after the agents' ending, so scripts would see 17 at random. To hold the ending back until that `cont`: it may never come.
 
-**Tests.** `test_a_domain_that_libvirt_leaves_paused_is_not_said_to_run_on` and `test_a_domain_is_said_to_be_still_paused_only_while_libvirt_leaves_it_so` in [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py).
+**What stays.** A QEMU that was started under 7d03e6b5 tells nothing, so libvirtd is asked as before. A VMM that is not QEMU is called `running` while it is at rest. The blackout's figure ends at the adapter's `resume`.
+
+**Tests.** [test_run_state.py](../../../tests/test_run_state.py), and the last four of [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py), two of which were expected to fail.

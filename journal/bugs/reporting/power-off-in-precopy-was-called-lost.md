@@ -1,0 +1,18 @@
+# A VM that its tenant powered off in precopy was called lost
+
+**Fixed.** Cost: one word of the ledger, and one function of the C API.
+
+Found by trying what tenants do during a drain. A guest that powered off in precopy, or a `virsh destroy`, ended the move as `lost`. That raised a critical alert, failed the drain with 13, paused a rollout, and had the runbook tell an operator to boot a VM that its tenant had turned off.
+
+**Cause.** The agent saw only that the VMM had exited, which is also what a crash looks like.
+
+**Fix.** QEMU calls its shutdown notifiers for a guest's power-off, a `quit` and a SIGTERM, and for no crash. The adapter passes that to `pageferry_note_shutdown()`, which writes a word in the ledger, and takes it back if the VM starts again, as in libvirt's reboot. A source whose VMM exits before the pause with that word set ends the move as `cancelled`, with `shut_down`. A move by QEMU's own migration gets the same ending from [its record](../../decisions/facts-from-qemu.md).
+
+**Not chosen.**
+- A new outcome. Planners and scripts of the last release would not know it, and `cancelled` already counts against no rollout.
+- A message to the agent. If that is down, a keeper brings the ledger to the next one, and only the ledger is then left to ask.
+- The exit status. The agent is not the VMM's parent, and under libvirt nobody is.
+
+**What stays.** From the moment that the pause is ordered, an exit counts as before: the VM moves on if its state was saved, and is otherwise `lost`. That window is the time that QEMU takes to stop and save. A QEMU that was started under 7d03e6b5 notes nothing.
+
+**Tests.** `test_a_power_off_in_precopy_is_no_loss` and the three after it, in [test_run_state.py](../../../tests/test_run_state.py).
