@@ -186,7 +186,6 @@ def test_a_domain_is_said_to_be_still_paused_only_while_libvirt_leaves_it_so(clo
     domain.audit()
 
 
-@pytest.mark.xfail(reason="only libvirtd knows that it has left the domain paused")
 def test_a_watch_tells_of_such_a_domain_while_libvirtd_is_down(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     move = held_at_the_offer(booted(cloud), alpha, beta)
@@ -200,7 +199,6 @@ def test_a_watch_tells_of_such_a_domain_while_libvirtd_is_down(cloud):
     assert alpha.agent.cli("status", "db1", "--watch").returncode in (15, 17)
 
 
-@pytest.mark.xfail(reason="libvirtd does not say which migration has left the domain paused")
 def test_a_copy_that_qemus_own_migration_has_left_is_not_laid_on_an_earlier_move(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = booted(cloud)

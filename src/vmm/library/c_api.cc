@@ -119,6 +119,10 @@ void pageferry_note_running(pageferry_vm* vm, int runs) {
   static_cast<AttachedVm*>(vm)->note_running(runs != 0);
 }
 
+void pageferry_note_shutdown(pageferry_vm* vm, int is_shut_down) {
+  static_cast<AttachedVm*>(vm)->note_shutdown(is_shut_down != 0);
+}
+
 int pageferry_wants_log(pageferry_vm* vm) {
   return static_cast<AttachedVm*>(vm)->wants_log() ? 1 : 0;
 }

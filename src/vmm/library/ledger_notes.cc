@@ -30,6 +30,13 @@ void LedgerNotes::note_called_off() {
   if (is_sources_) std::ignore = ::pwrite(ledger_, &one, sizeof one, kCalledOffOffset);
 }
 
+void LedgerNotes::note_shutdown(bool is_shut_down) {
+  if (is_spent()) return;
+  ScopedLock lock(mutex_);
+  uint64_t word = is_shut_down ? 1 : 0;
+  if (is_sources_) std::ignore = ::pwrite(ledger_, &word, sizeof word, kShutDownOffset);
+}
+
 void LedgerNotes::keep_state(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   uint64_t room = 0, word = state.size() + 1;

@@ -20,6 +20,8 @@ class LedgerNotes {
   void note(RunNote note);
   // Does nothing at a destination.
   void note_called_off();
+  // Nor does this, or once the migration has ended.
+  void note_shutdown(bool is_shut_down);
   bool is_spent();
   // For a keeper, in case no agent reads it. It is no matter if that fails.
   void keep_state(std::span<const std::byte> state);

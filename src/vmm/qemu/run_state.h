@@ -17,6 +17,9 @@ class RunState {
   Result<> install();
   // QEMU calls it whenever it starts the VM. This takes the big lock.
   void on_start(std::function<void()> call);
+  // With true when the guest has powered off or QEMU is told to exit, and with false if the VM then
+  // starts again, as in libvirt's reboot. This takes the big lock too.
+  void on_shutdown(std::function<void(bool)> call);
   bool is_running() const { return is_running_; }
 
   // Whether the VM has run since the last call, and QEMU's migration was what last stopped it.
@@ -30,6 +33,7 @@ class RunState {
 
  private:
   int number_of(const char* state) const { return parse_enum_(names_, state, -1, nullptr); }
+  void set_shut_down(bool is_shut_down);
 
   Linker link_;
   const void* names_ = link_("RunState_lookup");
@@ -39,12 +43,16 @@ class RunState {
   void (*set_)(int state) = link_("runstate_set");
   void* (*on_change_)(void (*)(void* context, bool running, int state),
                       void* context) = link_("qemu_add_vm_change_state_handler");
+  void (*on_shutdown_request_)(Notifier*) = link_("qemu_register_shutdown_notifier");
   void (*activate_disks_)(QemuError** error) = link_("bdrv_activate_all");
   const char* (*describe_)(const QemuError* error) = link_("error_get_pretty");
   void (*free_)(QemuError* error) = link_("error_free");
 
   const Exports& qemu_;
   std::function<void()> on_start_;
+  std::function<void(bool)> on_shutdown_;
+  Notifier shutdown_;
+  bool is_shut_down_ = false;  // Under the big lock.
   std::atomic<bool> is_running_ = false;
   std::atomic<bool> stopped_by_migration_ = false;
   std::atomic<Instant> stopped_at_;
