@@ -94,15 +94,14 @@ def power_off(vm):
     vm.human(f"o /h {ACPI_PORTS + 4:#x} 0x2000")
 
 
-@pytest.mark.parametrize("agent", ["lives", "is down"])
+@pytest.mark.parametrize("agent", ["lives", "is stalled"])
 def test_a_power_off_in_precopy_is_no_loss(rig, a, b, agent):
     vm = endless_precopy(rig, a, b)
-    if agent == "is down":
-        a.kill()
+    if agent == "is stalled":
+        a.process.signal(signal.SIGSTOP)
     power_off(vm)
     assert vm.process.wait() == 0
-    if agent == "is down":
-        a.start()
+    a.process.signal(signal.SIGCONT)
     assert a.wait("db1").outcome == b.wait("db1").outcome == "cancelled"
     said = a.cli("status", "--watch", "db1")
     assert said.returncode == 11 and said.stdout.startswith("db1 was shut down")
