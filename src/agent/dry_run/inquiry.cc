@@ -4,12 +4,15 @@
 
 #include "agent/host/host_facts.h"
 #include "agent/migration/dial.h"
+#include "os/random.h"
 
 namespace pageferry {
 namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 50ms;
+// The library boots its VM if it has had no answer after 10 s.
+constexpr Duration kPatienceOfABoot = 3s;
 
 Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const Rest& rest) {
   Instant deadline = now() + kPatience;
@@ -97,12 +100,34 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
   return urgent;
 }
 
+Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
+  if (vmm.incoming() || vmm.gone() || vmm.is_managed() || vmm.has_brought_ledger()) return {};
+  std::optional<Record> move = host.departures.find(vmm.name());
+  if (!move) return {};
+  std::span shapes = vmm.memory().shapes();
+  const wire::Hello hello{.id = draw_random<MigrationId>(),
+                          .vm = std::string_view(vmm.name()),
+                          .shapes = {shapes.begin(), shapes.end()},
+                          .only_asks = true};
+  auto rest = [deadline = now() + kPatienceOfABoot](Instant) {
+    return now() < deadline ? Result<>() : fail("no answer");
+  };
+  Result<Inquiry> there = ask(host, *move, Channel::kUrgent, hello, rest);
+  if (!there || !there->prospect.runs_vm) return {};
+  host.departures.note(vmm.name(), *move);
+  return fail(Error::Kind::kRefused,
+              "{} has moved to {} and runs there, so it would run twice; stop whatever restarts "
+              "it here, or give another VM another name",
+              vmm.name(), move->peer.view());
+}
+
 wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                             const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
                                       !host.config.launcher.command.empty() &&
                                       hello.ticket == Ticket{}};
+  prospect.runs_vm = host.vms.runs(hello.vm.view());
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
   Result<> can_run = check_can_run(Traits::parse(hello.traits),
                                    on_this_host(vmm ? (*vmm)->traits() : Traits(), root));

@@ -19,6 +19,11 @@ struct Inquiry {
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
                         const Traits& traits = {});
 
+// Fails if `vmm` would boot a VM that has lately moved from here, and its destination says that it
+// runs there: a supervisor may have restarted it. No answer refuses nothing, since that host may be
+// why the VM is being booted.
+Result<> check_has_not_just_left(Host& host, const VmmSession& vmm);
+
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
 // where proc and sys are mounted.
 wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,

@@ -62,6 +62,7 @@ class VmRegistry {
   // The session that this VMM had before it connected again, or null.
   Vm find_same(const VmmSession& vmm) const;
   bool is_arriving(std::string_view name);
+  bool runs(std::string_view name);
   size_t size() const;
   std::vector<v1::Vm> list() const;
   void close_all();
