@@ -15,6 +15,9 @@ cloud = test_libvirt.cloud
 pytestmark = pytest.mark.heavy
 
 RICH, POOR = ("-cpu", "Haswell-noTSX"), ("-cpu", "Haswell-noTSX,-avx2,-bmi1")
+UPGRADES = [
+    (old, new) for new in versions.VERSIONS for old in ("7.2", "10") if new not in ("7.2", old)
+]
 LACK = "would lack avx2, bmi1, which"
 
 
@@ -80,14 +83,14 @@ def test_a_richer_cpu_will_do_and_the_guest_may_then_need_it(rig, a, b, qemu):
 
 @pytest.mark.parametrize("machine", ["pc-i440fx-7.2", "pc-q35-7.2"])
 @pytest.mark.parametrize("cpu", ["qemu64", "Skylake-Server", "max", "kvm:host", "kvm:EPYC"])
-@pytest.mark.parametrize("qemu", ["10"], indirect=True)
-def test_an_upgrade_of_qemu_is_no_obstacle(request, rig, a, b, qemu, cpu, machine):
+@pytest.mark.parametrize("before, qemu", UPGRADES, indirect=["qemu"], ids="qemu{}".format)
+def test_an_upgrade_of_qemu_is_no_obstacle(request, rig, a, b, before, qemu, cpu, machine):
     options = ["-machine", machine, "-smp", "2", "-cpu", cpu.removeprefix("kvm:")]
     options += ["-device", "VGA", "-device", "virtio-net-pci"]
     if cpu.startswith("kvm:"):
         request.getfixturevalue("kvm")
         options += ["-accel", "kvm"]
-    Counting(rig, a, versions.QEMU, *options)
+    Counting(rig, a, versions.program(before, rig.programs), *options)
     assert_moves(a, b, Counting(rig, b, qemu, *options, incoming=True))
 
 

@@ -39,7 +39,7 @@ def _download(folder):
     fetch(packages, folder)
 
 
-def unpacked(cache, download):
+def unpacked(cache, download, prepare=lambda root: None):
     """Returns the folder `cache`, with the packages that download(folder) fetches the first time.
 
     They are only unpacked: installing them would change how this machine boots, or its QEMU.
@@ -51,6 +51,7 @@ def unpacked(cache, download):
                 download(folder)
                 for package in Path(folder).glob("*.deb"):
                     output("dpkg-deb", "--extract", package, f"{folder}/root")
+                prepare(Path(folder, "root"))
                 Path(folder, "root").rename(cache)
     return cache
 

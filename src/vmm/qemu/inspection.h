@@ -26,8 +26,15 @@ struct Child {
 
 Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path);
 
-// Such as "7.2".
-Result<std::string> version_of(Monitor& monitor);
+struct Version {
+  int major = 0;
+  int minor = 0;
+
+  auto operator<=>(const Version&) const = default;
+  std::string name() const { return fmt::format("{}.{}", major, minor); }
+};
+
+Result<Version> version_of(Monitor& monitor);
 
 // Refuses a machine on whose disks a job is working.
 Result<> check_no_jobs(Monitor& monitor, bool managed);

@@ -62,9 +62,11 @@ void answer(Vcpu* vcpu, std::shared_ptr<Answers>* share) {
 // The start of QEMU's VMStateField.
 struct SavedField {
   const char* name;
-  const char* hint;
-  size_t offset;
-  size_t size;
+  size_t words[3];
+
+  // In older QEMUs a hint comes first, which the clock's field lacks.
+  size_t offset() const { return words[words[0] == 0 ? 1 : 0]; }
+  size_t size() const { return words[words[0] == 0 ? 2 : 1]; }
 };
 
 // What QEMU's KVMClockState has from that field on.
@@ -81,13 +83,13 @@ bool is_in_a_program(const void* address) {
 // One of the first words of a VMStateDescription points to its fields. Which one depends on the
 // version.
 const SavedField* find_clock_field(const void* const* description) {
-  constexpr size_t kWords = 11;
+  constexpr size_t kWords = 13;
   for (const void* word : std::span(description, kWords)) {
     if (reinterpret_cast<uintptr_t>(word) % alignof(SavedField) != 0 || !is_in_a_program(word))
       continue;
     const auto* field = static_cast<const SavedField*>(word);
     if (is_in_a_program(field->name) && std::string_view(field->name) == "clock" &&
-        field->size == sizeof(uint64_t) && field->offset % alignof(Clock) == 0)
+        field->size() == sizeof(uint64_t) && field->offset() % alignof(Clock) == 0)
       return field;
   }
   return nullptr;
@@ -136,7 +138,7 @@ Result<> keep_loaded_clock(const Exports& qemu) {
     return fail(Error::Kind::kRefused,
                 "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
   }
-  const auto* clock = reinterpret_cast<const Clock*>(device + field->offset);
+  const auto* clock = reinterpret_cast<const Clock*>(device + field->offset());
   if (clock->is_from_a_stop) return {};
   kvm_clock_data data{.clock = clock->nanoseconds};
   if (vm_ioctl(*kvm, KVM_SET_CLOCK, &data) == 0) return {};

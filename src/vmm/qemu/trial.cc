@@ -15,10 +15,11 @@ namespace {
 // Its last line says why, or which QEMU this is.
 Result<TrialResult> try_machine(Fd socket, Gate& gate) {
   Monitor monitor = PF_TRY(Monitor::open(std::move(socket)));
-  std::string version = PF_TRY(version_of(monitor));
+  std::string version = PF_TRY(version_of(monitor)).name();
   auto* machine = new Machine(std::move(monitor), gate, /*managed=*/false);
   PF_TRY(machine->open());
   PF_TRY(machine->traits());
+  PF_TRY(machine->resume());
   Result<> logs = machine->dirty_log().start();
   PF_TRY(machine->pause());
   say(logs ? "QEMU " + version : logs.error().message);
