@@ -170,7 +170,8 @@ def test_a_request_that_fails_as_the_vm_stops_is_carried_out_or_the_vm_stays(
     options[-1] += ",drive=disk,bootindex=0"
     drive = f"file=blkdebug:{errors}:{disk},format=raw,if=none,id=disk,rerror=stop"
     # One that has a controller which is refused would not start.
-    arriving = Counting(rig, b, qemu, *[*options, "-drive", drive] * moves, incoming=True)
+    there = [*options, "-drive", drive] if moves else options[:2]
+    arriving = Counting(rig, b, qemu, *there, incoming=True)
     errors.write_text('[inject-error]\nevent = "read_aio"\nerrno = "5"\nsector = "1"\n')
     vm = Counting(rig, a, qemu, *options, "-drive", drive + ",throttling.bps-total=100")
     wait_until(lambda: not moves or vm.read(0x7DFE, 2) == b"\x55\xaa", "the boot sector")

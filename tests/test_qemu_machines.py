@@ -164,8 +164,7 @@ def test_a_domain_stays_even_where_qemu_may_move_it(cloud):
     end = "</qemu:commandline>"
     words = "<qemu:arg value='-global'/><qemu:arg value='max-x86_64-cpu.popcnt=off'/>"
     move = Move(domain, alpha, beta, "--xml", domain.changed_xml({end: words + end}))
-    move.fail()
-    assert "would lack popcnt" in alpha.agent.wait("db1").reason
+    assert "would lack popcnt" in move.fail()
     test_libvirt.moved(domain, alpha, beta).by_pageferry()
     domain.audit()
 

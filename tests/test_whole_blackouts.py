@@ -1,10 +1,15 @@
 """A blackout that is shown lasts until the VM runs again, however long its VMM takes for that."""
 
+import re
 import signal
 import time
 
 import pytest
+from counting import Counting
+from qemu.versions import QEMU
+from released import install
 from staging import Staged
+from test_explain import explain
 from test_last_word import stall
 
 pytestmark = pytest.mark.heavy
@@ -15,10 +20,7 @@ def assert_is_whole(migration):
     assert migration.blackout_ms >= SLOW_S * 1000
 
 
-TAKES_OWNED_FOR_RUNNING = pytest.mark.xfail(reason="it ends at the handover", strict=False)
-
-
-@pytest.mark.parametrize("side", [pytest.param("a", marks=TAKES_OWNED_FOR_RUNNING), "b"])
+@pytest.mark.parametrize("side", ["a", "b"])
 def test_a_slow_resume_at_the_destination_counts(rig, a, b, side):
     with Staged(rig, a, b) as move:
         move.reach("resume").relay.release()
@@ -26,6 +28,40 @@ def test_a_slow_resume_at_the_destination_counts(rig, a, b, side):
         assert not move.arriving.events("resumed")
         move.assert_moves()
         assert_is_whole((a if side == "a" else b).wait(move.id))
+
+
+def test_until_the_vm_runs_the_source_says_at_least(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("resume").relay.release()
+        a.wait(move.id, lambda now: now.blackout_is_at_least)
+        assert re.search(r"blackout +at least \d", a.cli("status", move.id).stdout)
+        move.assert_moves()
+        assert not a.wait(move.id).blackout_is_at_least
+
+
+def test_a_released_destination_leaves_the_source_no_short_figure_either(rig, a, b, programs):
+    install(b, programs["released"])
+    b.start()
+    with Staged(rig, a, b) as move:
+        move.reach("resume").relay.release()
+        time.sleep(SLOW_S)
+        move.assert_moves()
+        ended = a.wait(move.id)
+        assert ended.blackout_is_at_least or ended.blackout_ms >= SLOW_S * 1000
+
+
+def test_status_and_explain_give_a_qemu_one_blackout_on_both_hosts(rig, a, b):
+    """QEMU takes long to get ready, while its guest runs on."""
+    Counting(rig, a, QEMU)
+    Counting(rig, b, QEMU, incoming=True)
+    a.migrate("db1", b)
+    figures = [host.wait("db1").blackout_ms for host in (a, b)]
+    for host, figure in zip((a, b), figures):
+        blackout = explain(host, "db1")["blackout"]
+        steps = {part["cause"]: part["ms"] for part in blackout["parts"]}
+        assert steps.pop("vmm_prepare") > 0
+        assert blackout["total_ms"] == pytest.approx(figure) == sum(steps.values())
+    assert figures[0] == pytest.approx(figures[1], abs=20)
 
 
 @pytest.mark.parametrize("slow", ["cancel", "resume"])

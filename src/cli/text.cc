@@ -249,7 +249,8 @@ std::string summary(const v1::Migration& m) {
   add("precopy", precopy_of(m));
   add("forecast", forecast_of(m), !has_ended(m) || m.has_postcopy_cap());
   add("throttle", throttle_of(m));
-  add("blackout", milliseconds(m.blackout_ms()), m.blackout_ms() > 0);
+  add("blackout", (m.blackout_is_at_least() ? "at least " : "") + milliseconds(m.blackout_ms()),
+      m.blackout_ms() > 0);
   add("blackout", "not known here; ask " + m.peer(), m.blackout_is_unknown() && has_ended(m));
   add("postcopy", postcopy_of(m));
   add("postcopy", m.postcopy_note());

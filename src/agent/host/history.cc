@@ -64,6 +64,7 @@ bool began_before(const v1::Migration& one, const v1::Migration& other) {
 
 void forget_blackout(v1::Migration& migration) {
   migration.clear_blackout_ms();
+  migration.clear_blackout_is_at_least();
   migration.set_blackout_is_unknown(true);
 }
 

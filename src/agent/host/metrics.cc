@@ -153,7 +153,7 @@ void Metrics::count_ending(const v1::Migration& ended) {
     return not_carried_.Add({{"mover", word_of(v1::Mover_Name(ended.mover()))}}).Increment();
   if (ended.cap_overrun()) cap_overruns_.Increment();
   if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED &&
-      !ended.blackout_is_unknown()) {
+      !ended.blackout_is_unknown() && !ended.blackout_is_at_least()) {
     blackouts_.Observe(ended.blackout_ms() / 1e3);
   }
 }

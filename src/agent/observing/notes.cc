@@ -13,6 +13,20 @@ constexpr uint64_t kLongestNs = uint64_t{1} << 58;
 
 }  // namespace
 
+Edges Edges::of(const Summary& summary) {
+  // Until the VM has been saved, its VMM may yet say that it had stopped later.
+  if (summary.record.role == Role::kSource)
+    return {summary.record.stage >= Stage::kPaused ? summary.blackout_began() : kNever};
+  if (summary.ran_again == kNever || summary.stop_heard == kNever) return {summary.ran_again};
+  return {summary.ran_again,
+          summary.ran_again - std::min(summary.blackout_began(), summary.stop_heard)};
+}
+
+void Edges::write_to(v1::Facts& notes, Instant now) const {
+  if (own < now) notes.set_since_edge_ns(to_ns(now - own));
+  if (blackout > 0s) notes.set_blackout_ns(to_ns(blackout));
+}
+
 void Notes::publish(const v1::Facts& facts) {
   auto notes = std::make_shared<const std::string>(facts.SerializeAsString());
   if (notes->size() > kMaxNotesBytes) return;
@@ -38,10 +52,21 @@ Instant Notes::peers_edge() {
     notes = heard_;
     heard_at = heard_at_;
   }
-  Duration since(std::min(parse_facts(notes).since_edge_ns(), kLongestNs));
+  v1::Facts facts = parse_facts(notes);
+  Duration since(std::min(facts.since_edge_ns(), kLongestNs));
+  Duration round_trip(std::min(facts.source().round_trip_ns(), kLongestNs));
   ScopedLock lock(mutex_);
   if (since > 0s) peers_edge_ = std::min(peers_edge_, heard_at - since);
-  return peers_edge_;
+  // An agent that has just restarted has yet to see a quick one.
+  if (round_trip > 0s) round_trip_ = std::min(round_trip, round_trip_.value_or(round_trip));
+  if (facts.blackout_ns() > 0)
+    peers_blackout_ = Duration(std::min(facts.blackout_ns(), kLongestNs));
+  return peers_edge_ == kNever ? kNever : peers_edge_ - round_trip_.value_or(0s) / 2;
+}
+
+Duration Notes::peers_blackout() const {
+  ScopedLock lock(mutex_);
+  return peers_blackout_;
 }
 
 v1::Facts parse_facts(const std::string& bytes) {
@@ -58,12 +83,12 @@ v1::Facts parse_facts(const std::string& bytes) {
 std::shared_ptr<const std::string> Notes::attach_to(wire::Frame& frame, bool is_first_of_stage) {
   auto* status = std::get_if<wire::Status>(&frame);
   if (status == nullptr) return {};
-  bool tells_of_stop = is_first_of_stage && stopped_ && status->stage >= wire::Stage::kPaused;
-  Instant stopped = tells_of_stop ? stopped_() : kNever;
+  bool is_due = has_ended(status->stage) || (is_first_of_stage && status->stage >= Stage::kPaused);
+  Edges edges = is_due && find_edges_ ? find_edges_(status->stage) : Edges();
   ScopedLock lock(mutex_);
-  if (Instant time = now(); stopped < time) {
+  if (Instant time = now(); edges.own < time) {
     v1::Facts edge;
-    edge.set_since_edge_ns(to_ns(time - stopped));
+    edges.write_to(edge, time);
     // Of two values for a field, the later counts.
     auto notes = std::make_shared<std::string>(own_ ? *own_ : "");
     if (notes->size() + edge.ByteSizeLong() > kMaxNotesBytes) notes->clear();

@@ -27,7 +27,7 @@ bool carry(Notes& from, Notes& to, Stage stage) {
 
 TEST(Notes, TheFirstStatusOfAPauseSaysWhenTheVmStoppedAndNoOlderOneUndoesThat) {
   Instant stopped = now() - 1s;
-  Notes ours([&] { return stopped; }), theirs;
+  Notes ours([&](Stage) { return Edges{stopped}; }), theirs;
   wire::Frame frame = wire::Status{Stage::kPaused};
   auto held = ours.attach_to(frame, /*is_first_of_stage=*/true);
   theirs.take_from(frame);

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <optional>
+
 #include "agent/observing/critical_path.h"
 #include "cli/explain/topics.h"
 
@@ -78,11 +80,25 @@ bool may_lack_steps(const v1::Recording& recording, const v1::CriticalPath& path
          facts.destination().restarted();
 }
 
-// Status has the two edges from the ledger.
-double missed_ms(const v1::Migration& m, const v1::CriticalPath& path, double in_steps_ms) {
-  bool has_arrived =
-      m.phase() == v1::PHASE_POSTCOPY || m.outcome() == v1::OUTCOME_COMPLETED || path.complete();
-  return has_arrived && m.blackout_ms() > in_steps_ms + kEdgeMs ? m.blackout_ms() - in_steps_ms : 0;
+// Status has the figure, and the steps only account for it. It has none that is whole if its host
+// lacks an edge. And the last release recorded one without the resume.
+std::optional<double> length_of(const v1::Migration& m, double in_steps_ms) {
+  if (m.blackout_ms() == 0 || m.blackout_is_at_least() || m.blackout_ms() + kEdgeMs < in_steps_ms)
+    return {};
+  return m.blackout_ms();
+}
+
+// What went before the guest's stop is shown too, and is no part of the length.
+Account with_preparing(const Account& blackout, const Tally& preparing) {
+  Account account = blackout;
+  account.clear_parts();
+  const Account before = preparing.in_order();
+  for (const Part& part : before.parts()) {
+    *account.add_parts() = part;
+    account.mutable_parts()->rbegin()->clear_share();
+  }
+  account.mutable_parts()->MergeFrom(blackout.parts());
+  return account;
 }
 
 }  // namespace
@@ -90,31 +106,34 @@ double missed_ms(const v1::Migration& m, const v1::CriticalPath& path, double in
 std::string_view text_of(Step::Kind kind) { return kWords.phrase(kind).text; }
 
 void explain_blackout(const v1::MigrationReport& report, v1::Explanation& into) {
-  Tally tally, stopped;
+  const v1::Migration& migration = report.migration();
+  Tally preparing, stopped;
   v1::CriticalPath path = critical_path(report.recording().facts());
   for (const Step& step : path.steps()) {
-    double ms = to_ms(step.until_ns() - step.from_ns());
-    kWords.add(tally, step.kind(), ms);
-    if (step.kind() != Step::KIND_VMM_PREPARE) kWords.add(stopped, step.kind(), ms);
+    kWords.add(step.kind() == Step::KIND_VMM_PREPARE ? preparing : stopped, step.kind(),
+               to_ms(step.until_ns() - step.from_ns()));
   }
-  bool is_in_doubt = !path.steps().empty() && may_lack_steps(report.recording(), path);
-  double missed = is_in_doubt ? missed_ms(report.migration(), path, stopped.total_ms()) : 0;
-  if (missed > 0) {
-    for (Tally* each : {&tally, &stopped}) each->add_unexplained(missed);
+  if (path.steps().empty()) return void(into.mutable_blackout());
+  bool is_in_doubt = may_lack_steps(report.recording(), path);
+  bool has_arrived = migration.phase() == v1::PHASE_POSTCOPY ||
+                     migration.outcome() == v1::OUTCOME_COMPLETED || path.complete();
+  std::optional<double> length = length_of(migration, stopped.total_ms());
+  double missed = is_in_doubt && has_arrived ? length.value_or(0) - stopped.total_ms() : 0;
+  if (missed > kEdgeMs) {
     add_gap(into, "blackout_steps",
             fmt::format("This host has no steps for {} of the blackout. Ask the other host.",
                         time_of(missed)));
   }
-  *into.mutable_blackout() = tally.in_order();
-  if (is_in_doubt && report.migration().blackout_is_unknown()) {
+  if (length) stopped.fit_to(*length);
+  const Account blackout = stopped.in_order();
+  *into.mutable_blackout() = with_preparing(blackout, preparing);
+  if (is_in_doubt && (migration.blackout_is_unknown() || migration.blackout_is_at_least())) {
     into.mutable_blackout()->clear_total_ms();
     return add_gap(into, "blackout_length",
                    "This host does not know how long the blackout was, and may lack some of its "
                    "steps. Ask the other host.");
   }
 
-  // QEMU takes long to get ready in every move, and that costs the guest nothing.
-  const Account blackout = stopped.in_order();
   const Part& largest = blackout.largest();
   if (blackout.total_ms() < kLongMs || largest.share() < kStandsOut) return;
   add_verdict(

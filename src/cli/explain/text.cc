@@ -56,16 +56,19 @@ std::string faults(const v1::Explanation& explanation) {
 }
 
 std::string blackout(const Account& account) {
-  std::string lines;
+  std::string lines, before;
   double brief_ms = 0;
   for (const Part& step : account.parts()) {
-    if (is_worth_naming(step)) {
+    if (step.share() == 0) {
+      before = fmt::format("  Before it, {} went on {}.\n", time_of(step.ms()), step.text());
+    } else if (is_worth_naming(step)) {
       lines += fmt::format("  {:>7}  {}\n", time_of(step.ms()), step.text());
     } else {
       brief_ms += step.ms();
     }
   }
   if (brief_ms > 0) lines += fmt::format("  {:>7}  briefer steps\n", time_of(brief_ms));
+  lines += before;
   if (account.total_ms() == 0) return section("Parts of the blackout", lines);
   return section(fmt::format("The blackout of {}", time_of(account.total_ms())), lines);
 }

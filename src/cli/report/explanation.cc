@@ -91,7 +91,7 @@ Html blackout_table(const Account& blackout) {
     return html("<table>{}</table>{}", rows, note("Its whole length is not known."));
   return html(
       "<table>{}</table>{}", rows,
-      note(fmt::format("{} from the order to pause until the VM ran again, as far as is known.",
+      note(fmt::format("{} from the guest's stop until the VM ran again, as far as is known.",
                        time_of(blackout.total_ms()))));
 }
 

@@ -54,14 +54,11 @@ Html tiles(const v1::MigrationReport& report) {
   };
   uint64_t sent =
       std::max(m.transferred_bytes(), last_sample(report.recording()).transferred_bytes());
-  bool by_source = m.role() == v1::ROLE_SOURCE || facts.source().blackout_ns() > 0;
 
   Html tiles = tile(has_ended(m) ? "Total" : "So far", time(m.total_s()),
                     fmt::format("{} precopy {}", m.passes(), m.passes() == 1 ? "pass" : "passes"));
-  double blackout_s = either(facts.source().blackout_ns(), m.blackout_ms());
-  tiles +=
-      tile("Blackout", blackout_s == 0 && m.blackout_is_unknown() ? "unknown" : time(blackout_s),
-           by_source ? "as the source saw" : "as seen here");
+  tiles += tile("Blackout", m.blackout_is_unknown() ? "unknown" : time(m.blackout_ms() / 1e3),
+                m.blackout_is_at_least() ? "at least" : "from stop to resume");
   tiles += tile("Postcopy", time(m.postcopy_s()), "on two hosts");
   tiles += tile("Fault p99", time(either(faults.p99_ns(), m.faults().p99_ms())),
                 fmt::format("of {} faults", std::max(faults.faults(), m.faults().count())));

@@ -12,8 +12,6 @@ target_link_libraries(pageferry-qemu PRIVATE pf_libvirt)
 
 add_executable(emulator main.cc)
 set_target_properties(emulator PROPERTIES OUTPUT_NAME pageferry-qemu)
-target_compile_definitions(emulator PRIVATE
-  PAGEFERRY_QEMU_ADAPTER="../lib/pageferry/$<TARGET_FILE_NAME:pageferry-qemu>")
 target_link_libraries(emulator PRIVATE pf_libvirt)
 add_dependencies(emulator pageferry-qemu)
 install(TARGETS emulator)

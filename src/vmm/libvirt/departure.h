@@ -79,6 +79,7 @@ class Departure final : public Job {
   bool owes_cont_ = false;  // It has been answered, and waits for the end of libvirt's job.
 
   std::optional<std::string> obstacle_;
+  bool has_sent_memory_ = false;
 
   std::optional<Progress> progress_;
   std::string save_status_;  // Of the migration that carries the device state.

@@ -144,6 +144,9 @@ TEST_F(Leaving, ButNotIfTheOfferOfTheWholeVmHasOvertakenTheAbort) {
 TEST_F(Leaving, LooksToLibvirtLikeQemusOwnPrecopy) {
   migrate();
   agent_says(PAGEFERRY_PHASE_COPYING);
+  EXPECT_THAT(to_qemu, ElementsAre());
+  progress.figures.transferred_bytes = 1;
+  agent_says(PAGEFERRY_PHASE_COPYING);
   offer(false);
   EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate ok", "active", "pre-switchover",
                                       "migrate-continue ok", "device", "completed"));
