@@ -3,6 +3,7 @@
 #include <cstring>
 #include <ctime>
 
+#include "agent/migration/tag_memory.h"
 #include "base/tls_record.h"
 #include "delta/differ.h"
 #include "delta/patcher.h"
@@ -186,7 +187,8 @@ class Contest {
   const Way& way_;
   const Snapshots& snapshots_;
   const FingerprintKey key_ = draw_random<FingerprintKey>();
-  TagStore tags_{snapshots_.blocks, snapshots_.blocks};
+  const TagMemory tag_memory_{TagStore::bytes_for(snapshots_.blocks, snapshots_.blocks)};
+  TagStore tags_{snapshots_.blocks, tag_memory_.bytes()};
   Differ differ_{key_, way_.patches ? &tags_ : nullptr};
   const Patcher patcher_{key_};
   Score score_;

@@ -1,9 +1,9 @@
 add_library(sim OBJECT
-  arriving_vm.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc manager.cc migration.cc mishaps.cc
-  network.cc pace.cc plan.cc run.cc scenario.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
+  arriving_vm.cc blocks.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc manager.cc migration.cc
+  mishaps.cc network.cc pace.cc plan.cc real_deltas.cc run.cc scenario.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
   vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
-target_link_libraries(sim PUBLIC pf_driver pf_guest CLI11::CLI11)
+target_link_libraries(sim PUBLIC pf_delta pf_driver pf_guest CLI11::CLI11)
 
 add_executable(pageferry-sim)
 target_link_libraries(pageferry-sim PRIVATE sim)
@@ -11,6 +11,7 @@ target_link_libraries(pageferry-sim PRIVATE sim)
 # The seeds are fixed. `./dev soak` draws fresh ones.
 if(PAGEFERRY_SANITIZE)
   add_test(NAME sim COMMAND pageferry-sim --seed 1 --seeds 300 --jobs 4)
+  add_test(NAME sim_deltas COMMAND pageferry-sim --family deltas --seed 1 --seeds 20 --jobs 4)
 else()
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ../seeds.txt)
   file(STRINGS ../seeds.txt lines REGEX "^sim ")

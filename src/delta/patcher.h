@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstring>
-
 #include "delta/fingerprinter.h"
 #include "wire/patch.h"
 
@@ -17,20 +15,7 @@ class Patcher {
   // It writes only bytes of the new block. So applying a patch twice or in part, or to a block that
   // was not what the source took it for, does no more harm than writing part of the whole would.
   // It prefetches the block at `next`, if there is one.
-  bool apply(const wire::Patch& patch, std::byte* block, const std::byte* next = nullptr) const {
-    if (next == nullptr) next = block;
-    if (patch.moved == 0) {
-      patch.apply(block, block);
-      return patch.slices == wire::kAllSlices || hash_(block, next) == patch.fingerprint;
-    }
-    // What moves is right only if the base is, so the result is checked before it is written.
-    alignas(64) std::array<std::byte, kBlockBytes> made;
-    std::memcpy(made.data(), block, kBlockBytes);
-    patch.apply(block, made.data());
-    if (hash_(made.data(), next) != patch.fingerprint) return hash_(block) == patch.fingerprint;
-    std::memcpy(block, made.data(), kBlockBytes);
-    return true;
-  }
+  bool apply(const wire::Patch& patch, std::byte* block, const std::byte* next = nullptr) const;
 
  private:
   const Fingerprinter hash_;

@@ -54,7 +54,8 @@ class MatcherTest : public testing::Test {
 };
 
 TEST_F(MatcherTest, AStoreBeginsWithTheTagsOfZeros) {
-  TagStore store(100, 100);
+  std::vector<std::byte> zeros(TagStore::bytes_for(100, 100));
+  TagStore store(100, zeros);
   EXPECT_EQ(store.load(kNumber), tags_of(Block(kBlockBytes).data(), kNumber));
   store.store(kNumber, tags_of(old_.data(), kNumber));
   EXPECT_EQ(store.load(kNumber), tags_of(old_.data(), kNumber));

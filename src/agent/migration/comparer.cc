@@ -1,5 +1,7 @@
 #include "agent/migration/comparer.h"
 
+#include "delta/differ.h"
+
 namespace pageferry {
 
 void Comparer::compare(Piece& piece, const GuestMemory& memory) const {
@@ -13,10 +15,7 @@ void Comparer::compare(Piece& piece, const GuestMemory& memory) const {
     uint64_t offset = chunk.offset + run.offset();
     if (!in_place && !memory.peek(chunk.region, offset, std::span(copy).first(run.bytes()))) return;
     const std::byte* blocks = in_place ? memory.at(chunk.region, offset) : copy.data();
-    for (uint64_t at = 0; at < run.bytes(); at += kBlockBytes) {
-      uint64_t index = (run.offset() + at) / kBlockBytes;
-      if (hash_(blocks + at) == fingerprints[index]) unchanged |= BlockMask{1} << index;
-    }
+    unchanged |= find_unchanged(hash_, run, blocks, fingerprints);
   }
   // A mapping that has broken reads as zeros, which must not pass for the guest's.
   if (in_place && !memory.intact()) return;

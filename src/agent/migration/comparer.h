@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/handover/ledger.h"
 #include "core/transfer/piece.h"
 #include "delta/fingerprinter.h"
 #include "memory/guest_memory.h"
