@@ -307,4 +307,5 @@ def test_a_fence_is_listed(rig, storage, a):
 def test_and_so_is_the_lack_of_one(rig, a):
     (vm := rig.vm(SMALL)).boot(a)
     assert "no disk image" in why_no_fence(a, vm.name)
+    assert f"{vm.name} has no fence" in a.cli("list", "--vms").stdout
     assert f"{vm.name} has no fence" in a.cli("check").stdout

@@ -291,6 +291,8 @@ std::string table(const v1::ListVmsResponse& list) {
         {vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()), describe(shapes)});
     if (!vm.blocker().empty())
       blocked += fmt::format("QEMU cannot migrate {}: {}\n", vm.name(), vm.blocker());
+    if (vm.has_fence() && !vm.fence().is_there())
+      blocked += fmt::format("{} has no fence: {}.\n", vm.name(), vm.fence().why_none());
   }
   return align(rows) + blocked + doubt;
 }
