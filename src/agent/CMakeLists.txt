@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(pugixml REQUIRED)
 find_library(GRPC_REFLECTION grpc++_reflection REQUIRED)
 
 # Each folder depends only on those above it.
@@ -70,7 +71,8 @@ pageferry_library(agent
     examination.cc
     sockets.cc
     startable.cc
-  LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm pf_facts PkgConfig::XXHASH ${GRPC_REFLECTION})
+  LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm pf_facts PkgConfig::XXHASH ${GRPC_REFLECTION}
+        pugixml::pugixml)
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
@@ -102,6 +104,8 @@ pageferry_test(agent
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc
+    libvirt/attempts_test.cc
+    libvirt/facts_listener_test.cc
     libvirt/libvirt_control_test.cc
     membership/uplink_test.cc
   LINKS pf_test_region)

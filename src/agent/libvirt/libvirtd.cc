@@ -5,6 +5,7 @@
 #include <sys/un.h>
 
 #include <cstring>
+#include <pugixml.hpp>
 #include <string>
 
 #include "os/wait.h"
@@ -149,17 +150,18 @@ Result<std::string> ask_for_state(const std::filesystem::path& socket, std::stri
 }
 
 // libvirt writes all sizes in KiB.
-std::vector<DomainMemory::Dimm> dimms_in(const std::string& xml) {
+std::vector<DomainMemory::Dimm> dimms_in(std::string_view reply) {
+  std::string_view xml = reply.substr(std::min(reply.size(), kWordBytes));  // After its length.
+  pugi::xml_document document;
+  document.load_buffer(xml.data(), xml.size());
   std::vector<DomainMemory::Dimm> dimms;
-  for (size_t at = xml.find("\n  <devices>");
-       (at = xml.find("\n    <memory model='dimm'", at)) != std::string::npos; ++at) {
-    std::string dimm = xml.substr(at, xml.find("</memory>", at) - at);
-    auto number_at = [&](std::string_view tag) -> uint64_t {
-      size_t start = dimm.find(tag);
-      return start == std::string::npos ? 0 : std::strtoull(&dimm[start + tag.size()], nullptr, 10);
+  for (pugi::xml_node device : document.child("domain").child("devices").children("memory")) {
+    if (device.attribute("model").value() != std::string_view("dimm")) continue;
+    auto number_at = [&](const char* path) -> uint64_t {
+      return device.first_element_by_path(path).text().as_ullong();
     };
-    dimms.push_back({number_at("<size unit='KiB'>") * kKiB,
-                     number_at("<pagesize unit='KiB'>") * kKiB, number_at("<node>")});
+    dimms.push_back({number_at("target/size") * kKiB, number_at("source/pagesize") * kKiB,
+                     number_at("target/node")});
   }
   return dimms;
 }

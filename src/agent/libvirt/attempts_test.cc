@@ -1,0 +1,55 @@
+#include "agent/libvirt/attempts.h"
+
+#include <gtest/gtest.h>
+
+#include "os/scratch_dir.h"
+#include "os/wall_clock.h"
+
+namespace pageferry {
+namespace {
+
+using Stage = vmm::Attempt::Stage;
+
+vmm::Facts told(const std::string& vm, uint64_t id, Stage stage) {
+  return {.vm = vm,
+          .attempts = {{.id = id, .is_qemus = true, .stage = stage, .started_unix_ms = 1000}}};
+}
+
+TEST(Attempts, OutlastTheAgentButNotADamagedFile) {
+  ScratchDir dir;
+  Attempts(dir / "kept.attempts").note(told("db", 1, Stage::kMoved), 4096);
+  std::vector<v1::Migration> kept = Attempts(dir / "kept.attempts").all();
+  ASSERT_EQ(kept.size(), 1U);
+  EXPECT_EQ(kept[0].outcome(), v1::OUTCOME_COMPLETED);
+  EXPECT_EQ(kept[0].memory_bytes(), 4096U);
+  EXPECT_TRUE(Attempts(dir.write("kept.attempts", "torn")).all().empty());
+}
+
+TEST(Attempts, EndAsUnknownOnceTheirQemuHasGone) {
+  ScratchDir dir;
+  Attempts attempts(dir / "kept.attempts");
+  for (const char* vm : {"stays", "goes", "restarts"}) attempts.note(told(vm, 1, Stage::kSent), 0);
+  attempts.note({.vm = "restarts"}, 0);
+  v1::Vm domains[1];
+  domains[0].set_name("stays");
+  attempts.close_all_but(domains, 1000);  // It may have begun since they were listed.
+  EXPECT_EQ(attempts.all()[1].outcome(), v1::OUTCOME_UNSPECIFIED);
+  attempts.close_all_but(domains, unix_ms());
+  std::vector<v1::Outcome> outcomes;
+  for (const v1::Migration& one : attempts.all()) outcomes.push_back(one.outcome());
+  EXPECT_EQ(outcomes,
+            (std::vector{v1::OUTCOME_UNSPECIFIED, v1::OUTCOME_UNKNOWN, v1::OUTCOME_UNKNOWN}));
+}
+
+TEST(Attempts, OfOneDomainDoNotPushOthersOut) {
+  ScratchDir dir;
+  Attempts attempts(dir / "kept.attempts");
+  attempts.note(told("quiet", 1, Stage::kFailed), 0);
+  for (uint64_t id = 0; id < 2 * Attempts::kMost; ++id)
+    attempts.note(told("busy", id, Stage::kFailed), 0);
+  EXPECT_EQ(attempts.all().size(), 1 + Attempts::kMostOfOneVm);
+  EXPECT_EQ(attempts.all().front().vm(), "quiet");
+}
+
+}  // namespace
+}  // namespace pageferry
