@@ -77,8 +77,8 @@ def test_nor_does_a_failed_order_say_that_another_emulators_domain_runs_on(cloud
     assert alpha.agent.cli("migrate", "db1", "--to", "beta").returncode == 10
     moved(domain, alpha, beta)
     wait_until(lambda: not alpha.state("db1"), "libvirt to forget it")
-    said = alpha.agent.cli("status", "db1").stdout
-    assert "EARLIER" in said and "runs on" not in said
+    said = alpha.agent.cli("status", "--watch", "db1")
+    assert said.returncode == 15 and "EARLIER" in said.stdout and "runs on" not in said.stdout
 
 
 def test_each_failure_counts_once_whoever_has_ordered_the_move(cloud):

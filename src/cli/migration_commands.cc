@@ -47,6 +47,8 @@ Exit follow(const Options& options, Client& client, const v1::Migration& first,
   last = await_libvirt(client, std::move(last));
   report(options, last, summary(last));
   if (last.still_paused() || last.arrived_stopped()) return kStillPaused;
+  // It has not stayed at the source after all.
+  if (!last.since().empty() && last.outcome() != v1::OUTCOME_COMPLETED) return kOutcomeUnknown;
   switch (last.outcome()) {
     case v1::OUTCOME_COMPLETED:
       if (!last.managed() || !is_order || last.peer() == first.peer()) return kOk;
@@ -155,7 +157,8 @@ Exit cancel(const Options& options) {
 Exit postcopy(const Options& options) {
   v1::Migration migration = PF_TRY(client_for(options).switch_over(options.target));
   return report(options, migration,
-                fmt::format("Switching {} over. Follow it with `pageferry status --watch {}`.\n",
+                fmt::format("{} {} over. Follow it with `pageferry status --watch {}`.\n",
+                            migration.managed() ? "Asking its manager to switch" : "Switching",
                             migration.vm(), migration.id()));
 }
 

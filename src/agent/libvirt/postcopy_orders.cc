@@ -72,7 +72,8 @@ std::string PostcopyOrders::note_for(const v1::Migration& move) {
   ScopedLock lock(mutex_);
   auto order = orders_.find(move.id());
   if (order == orders_.end()) return "";
-  const auto& [is_asked_for, run, last_result, next_try, rest] = order->second;
+  const std::string& last_result = order->second.last_result;
+  const std::shared_ptr<Run>& run = order->second.run;
   if (!last_result.empty()) return last_result + "; precopy goes on";
   if (!run) return "";
   return fmt::format("libvirt.postcopy_command has been running for {}; precopy goes on",
@@ -84,11 +85,12 @@ void PostcopyOrders::serve(const std::stop_token& stop) {
     bool any_leaves = look();
     bell_.wait(now() + (any_leaves ? kBetweenLooks : kBetweenIdleLooks));
   }
-  drop_all_but({});
+  drop_all_but({}, kNever);
 }
 
 // Returns whether a domain is leaving.
 bool PostcopyOrders::look() {
+  Instant listed = now();
   std::vector<std::string> ids;
   for (const v1::Vm& vm : agent_.vms()) {
     if (!vm.managed() || vm.state() != v1::Vm::STATE_LEAVING) continue;
@@ -100,7 +102,7 @@ bool PostcopyOrders::look() {
     ScopedLock lock(mutex_);
     orders_[move->id()].run = std::move(run);
   }
-  drop_all_but(ids);
+  drop_all_but(ids, listed);
   return !ids.empty();
 }
 
@@ -157,11 +159,11 @@ Result<> PostcopyOrders::start(const v1::Vm& domain, const std::shared_ptr<Run>&
 }
 
 // A command that is late must not order the postcopy of the domain's next move.
-void PostcopyOrders::drop_all_but(const std::vector<std::string>& ids) {
+void PostcopyOrders::drop_all_but(const std::vector<std::string>& ids, Instant listed) {
   ScopedLock lock(mutex_);
   std::erase_if(orders_, [&](const auto& each) {
     const auto& [id, order] = each;
-    if (std::ranges::count(ids, id) > 0) return false;
+    if (std::ranges::count(ids, id) > 0 || order.made >= listed) return false;
     if (order.run) end_command(order.run->process, order.run->id);
     return true;
   });

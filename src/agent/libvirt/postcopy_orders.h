@@ -34,6 +34,7 @@ class PostcopyOrders {
     Synchronized<std::optional<Result<>>> result;
   };
   struct Order {
+    Instant made = now();
     bool is_asked_for = false;
     std::shared_ptr<Run> run;
     std::string last_result;
@@ -47,7 +48,7 @@ class PostcopyOrders {
   bool is_time_for(const v1::Migration& move);
   std::shared_ptr<Run> start(const v1::Vm& domain);
   Result<> start(const v1::Vm& domain, const std::shared_ptr<Run>& run);
-  void drop_all_but(const std::vector<std::string>& ids);
+  void drop_all_but(const std::vector<std::string>& ids, Instant listed);
 
   Control& agent_;
   const std::vector<std::string> command_;
