@@ -38,6 +38,7 @@ Result<TrialResult> try_machine(Fd socket, Gate& gate) {
     return;
   auto* gate = new Gate;
   gate->commands().guard_others(false);
+  gate->commands().ask_before_cont([] { return Result<>(); });  // It has no disk to fence.
   Result<> started = catching([&]() -> Result<> {
     PF_TRY(gate->install());
     return start_thread("pf-trial", [monitor, gate] {
