@@ -1,6 +1,7 @@
 """Postcopy begins at the agent's moment, and by the manager's order alone."""
 
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -154,3 +155,23 @@ def test_a_drains_deadline_cuts_a_domains_precopy_short_or_says_why_not(rig, clo
     else:
         assert said.returncode == 13 and "set libvirt.postcopy_command" in said.stdout
     domain.audit()
+
+
+def test_a_unit_that_fails_gives_its_own_reason_and_never_an_earlier_one(tmp_path):
+    """A stand-in for systemctl runs the unit's command, unless it is told to deny access."""
+    scripts = PACKAGING / "libvirt"
+    (systemctl := tmp_path / "systemctl").write_text(
+        f"""#!/bin/sh
+        [ -z "$DENIES" ] || {{ echo Access denied >&2; exit 4; }}
+        {scripts}/keep-errors "/run/pageferry-libvirt/$3" sh -c "$UNIT" 2>/dev/null ||
+          {{ echo Job failed. See the journal. >&2; exit 1; }}"""
+    )
+    systemctl.chmod(0o755)
+    run = f"{scripts}/run-unit move db1:beta 2>&1; echo $?"
+    steps = f"""mount -t tmpfs none /run && mkdir /run/pageferry-libvirt && PATH={tmp_path}:$PATH
+        UNIT='echo no route >&2; exit 3' {run}
+        DENIES=1 {run}
+        UNIT=true {run}
+        ls /run/pageferry-libvirt"""
+    said = subprocess.check_output(["unshare", "--mount", "sh", "-c", steps], text=True)
+    assert said.splitlines() == ["no route", "1", "Access denied", "1", "0"]
