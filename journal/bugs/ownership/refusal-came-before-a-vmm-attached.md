@@ -8,6 +8,6 @@ Found by an independent tester of [an earlier fix](retry-missed-a-boot.md). The 
 
 **Fix.** It withholds such a refusal while the kernel shows a VMM that it has not heard from. That lasts for `migration.peer_timeout` from the agent's start, or `local.reattach_time` if that is longer. The latter alone was the first try, but its one second is shorter than the tester's stall.
 
-**What is left.** A VMM that stalls for longer still. Its lock does not say which VM it has, and any local user can take one. To wait without end would let any stalled VMM, or a stranger, keep other VMs paused. A notice that outlasts the destination's VMM would close the gap for a VMM that can write a note. That changes when boots are refused, and has not been tried.
+**What is left,** for a VM without [a fence](../../decisions/fence.md). A VMM that stalls for longer still. Its lock does not say which VM it has, and any local user can take one. To wait without end would let any stalled VMM, or a stranger, keep other VMs paused. A notice that outlasts the destination's VMM would close the gap for a VMM that can write a note. That changes when boots are refused, and has not been tried.
 
 **Tests.** `test_a_boot_while_the_destinations_agent_is_away` in [test_refusals_and_boots.py](../../../tests/test_refusals_and_boots.py), and the two that follow it, of which the last is expected to fail.

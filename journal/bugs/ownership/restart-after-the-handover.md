@@ -1,0 +1,18 @@
+# A supervisor restarts the source's VMM after the handover, and the VM runs twice
+
+**Fixed.** Cost: one link in `/run` at each handover, made under the core's lock. A boot within ten minutes of the VM's leaving waits up to 3 s for the destination's answer.
+
+Found by an independent tester. The source's VMM was killed in postcopy and started again. Both agents were up, both copies ran, and the watch exited with 0.
+QEMU's image locks did not help before the destination's resume: the fresh QEMU could write and shut down, and the old copy then ran on the changed disk.
+
+**Cause.** The agent refused only a boot beside a *living* VMM, and a boot ended the old copy only before the handover.
+
+**Fix.** The move's notice shows the handover, and both the library and the agent refuse a boot while it does. The source sets that before its last look for a boot's note, and a boot looks for it after leaving its note, so one of the two sees the other.
+To refuse every boot while a move is open would have been simpler. But a VM that is kept for a `retry` may rightly be booted, also without an agent.
+
+**Second bug.** A supervisor tries again, and so got in as soon as the move had completed. The agent now asks the destination whether the VM runs there.
+A refusal until an operator's word was considered, and would have refused the failover that follows a destination's crash.
+
+**What is left, and why.** After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. libvirt starts a domain before any of this could refuse it. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+
+**Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).
