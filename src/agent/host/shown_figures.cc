@@ -82,6 +82,7 @@ void ShownFigures::Figures::put_ending(int shown, v1::Migration& open) const {
   open.set_arrived_stopped(arrived_stopped);
   if (!arrived_at.empty()) open.set_peer(printable(arrived_at));
   open.clear_waiting_for();
+  open.clear_standstill();
 }
 
 void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)>& find) {
@@ -127,6 +128,7 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
     record->set_source_has_ended(figures.source_has_ended);
     record->clear_kept_in();
     record->clear_waiting_for();
+    record->clear_standstill();
   }
 }
 
