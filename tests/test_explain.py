@@ -54,7 +54,7 @@ def debrief_of(host, migration_id):
 
 
 def call_for_debrief(staged, settings, **fields):
-    fields = {"only_asks": True, "debriefs": True, **fields}
+    fields = {"only_asks": True, "debriefs": True, "purpose": wire.Purpose.DEBRIEF, **fields}
     return Lane.dial(
         staged.b, settings, wire.hello_for(staged.vm, staged.b.status(staged.id), **fields)
     )

@@ -88,10 +88,10 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .vm = std::string_view(vm->name()),
                     .shapes = {shapes.begin(), shapes.end()},
                     .lend_pages = record.lend_pages != 0,
-                    .only_asks = true,
                     .hole_bytes = vm->memory().hole_bytes(),
                     .ticket = vm->ticket(),
-                    .traits = traits.text()};
+                    .traits = traits.text(),
+                    .purpose = wire::Purpose::kDryRun};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
   if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
@@ -108,7 +108,7 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   const wire::Hello hello{.id = draw_random<MigrationId>(),
                           .vm = std::string_view(vmm.name()),
                           .shapes = {shapes.begin(), shapes.end()},
-                          .only_asks = true};
+                          .purpose = wire::Purpose::kDryRun};
   auto rest = [deadline = now() + kPatienceOfABoot](Instant) {
     return now() < deadline ? Result<>() : fail("no answer");
   };

@@ -97,8 +97,7 @@ wire::Hello hello_for(const Debriefs::Half& own) {
           .attempt = own.record.attempt,
           .vm = std::string_view(own.vm),
           .shapes = {{kBlockBytes, kBlockBytes}},
-          .only_asks = true,
-          .debriefs = true};
+          .purpose = wire::Purpose::kDebrief};
 }
 
 Result<std::unique_ptr<Connection>> dial(const Host& host, const Record& record) {

@@ -61,12 +61,6 @@ class Farewells {
     former_sockets_.store(std::move(paths));
   }
 
-  // Whether a source calls to tell an ending, or to ask for one now that it has nothing of the VM.
-  // Either way it begins no other attempt.
-  static bool is_last_word(const wire::Hello& hello);
-  // Whether it is the call of check_others_have_no_vm(), and not a lane of the migration.
-  static bool is_question(const wire::Hello& hello);
-
  private:
   struct Schedule {
     Instant since;

@@ -1,5 +1,7 @@
 #include "core/handover/admission.h"
 
+#include "wire/reasons.h"
+
 namespace pageferry {
 namespace {
 
@@ -30,7 +32,7 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
                           wire::kOldestVersion, wire::kVersion, hello.oldest_version, hello.version,
                           hello.version < wire::kOldestVersion ? "source" : "destination"));
   }
-  if (hello.only_asks) {
+  if (only_asks(hello.purpose)) {
     bool knows_end = past && past->ending && past->role == Role::kDestination && past->peer == peer;
     return knows_end ? Route(TellEnding{}) : AnswerDryRun{};
   }
@@ -56,7 +58,7 @@ Route route_hello(const wire::Hello& hello, std::string_view peer,
     return TellEnding{};
   }
   if (id_is_taken || !hello.may_begin) {
-    return reject(false, kHasNoRecord);
+    return reject_for(wire::Refusal::kNoRecord);
   }
   return BeginMigration{};
 }

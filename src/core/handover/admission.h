@@ -36,19 +36,6 @@ struct TellEnding {};
 struct AnswerDryRun {};
 using Route = std::variant<wire::Reject, JoinMigration, BeginMigration, TellEnding, AnswerDryRun>;
 
-// A host that has no record of a migration says so in these words. It adds the second while a VMM
-// lives there that may yet bring the ledger, and the source then knows that it is not gone.
-inline constexpr std::string_view kHasNoRecord = "its agent has no record of this migration's VMM";
-inline constexpr std::string_view kVmmMayReturn = ", but a VMM there has yet to attach again";
-
-// A host says this, and kVmmMayReturn, to a source that would begin again while a VMM there that
-// may have booted the VM is unheard. It does so only for a while after its agent's start.
-inline constexpr std::string_view kHasJustRestarted = "its agent has just restarted";
-
-// A host on which the VM has run since its pause says so to a source that would begin again.
-inline constexpr std::string_view kHasRunThere =
-    "has run on that host since, so this copy is stale; abandon it";
-
 // Says what to do with a connection from `peer`, as its certificate names it. `past` is of the
 // hello's id. It has to be read after `under_way`, so that a migration that ends meanwhile is in at
 // least one of the two.

@@ -72,9 +72,10 @@ TEST(Admission, ARetryIsUsedUpOnlyByAnAttemptThatWasBegunForIt) {
 TEST(Admission, AnotherVersionOrThisVeryHostIsRejectedForGood) {
   const Record leaving[] = {{.id = kId}};
   EXPECT_TRUE(std::get<wire::Reject>(route_hello(kFirstHello, "a", leaving, {})).for_good);
-  wire::Hello older{.version = 1, .oldest_version = 1, .only_asks = true};
+  wire::Hello older{.version = 1, .oldest_version = 1, .purpose = wire::Purpose::kDryRun};
   EXPECT_TRUE(std::get<wire::Reject>(route_hello(older, "a", {}, {})).for_good);
-  EXPECT_TRUE(is<AnswerDryRun>(route_hello({.id = kId, .only_asks = true}, "a", leaving, {})));
+  EXPECT_TRUE(is<AnswerDryRun>(
+      route_hello({.id = kId, .purpose = wire::Purpose::kDryRun}, "a", leaving, {})));
 }
 
 TEST(Admission, OneLedgerIsTakenUpOnce) {

@@ -7,6 +7,7 @@
 #include "core/driving.h"
 #include "core/handover/ledger.h"
 #include "core/settings.h"
+#include "wire/reasons.h"
 
 // What either host does once a migration has ended.
 namespace pageferry {
@@ -38,18 +39,6 @@ class CleanUp {
  private:
   Task next_ = Task::kRelease;
 };
-
-// The source knows of it by these words in the reason, which any version passes on.
-inline constexpr std::string_view kArrivedStopped =
-    "the VM arrived stopped, since its VMM could not start it; see the VMM's log";
-
-// And the destination of this.
-inline constexpr std::string_view kStartedAfresh =
-    "the VM has been started afresh at the source, so this copy is stale";
-
-// A destination's refusal begins so if its source must not simply resume the VM.
-inline constexpr std::string_view kHasRunHere =
-    "the VM has run on this host since, so this copy is stale";
 
 inline constexpr std::string_view kTheDisk = "the disk here, to record the ending";
 inline bool waits_for_disk(Task task, const Record& record, const Settings& settings, Instant now) {

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstring>
 
+#include "wire/reasons.h"
+
 namespace pageferry {
 namespace {
 
@@ -82,8 +84,9 @@ bool Ledger::is_spent(std::span<std::byte> memory) {
   return memory.size() >= kSpentOffset + sizeof(uint64_t) && spent_word(memory) == 1;
 }
 
-void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
+void Ledger::advance(Stage stage, Instant now, std::string_view reason, Remark remark) {
   PF_CHECK(stage > record_.stage && !has_ended(record_.stage));
+  std::atomic_ref(marks().remark) = remark;
   update([&](Record& record) {
     record.stage = stage;
     record.reason = reason;
@@ -93,6 +96,12 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason) {
     if (stage == Stage::kHandedOver) record.handed_over = now;
     if (has_ended(stage)) record.ended = now;
   });
+}
+
+Remark Ledger::remark_on(const Record& record) const {
+  if (!has_ended(record.stage)) return Remark::kNone;
+  Remark remark = std::atomic_ref(marks().remark);
+  return remark != Remark::kNone ? remark : wire::version8::remark_in(record.reason.view());
 }
 
 void Ledger::mark_given_back() {

@@ -10,6 +10,7 @@
 
 namespace pageferry {
 
+using wire::Remark;
 using wire::Stage;
 
 enum class Role : uint8_t { kSource, kDestination };
@@ -111,6 +112,7 @@ struct Marks {
   MigrationId follows_cancelled;  // This VMM's previous migration, if it was. Only for show.
   Instant resume_seen;  // The latest that the destination can have resumed it. Only for show.
   uint8_t retired_2 = 0;
+  Remark remark = Remark::kNone;  // On its ending. Only through the Ledger's methods.
 };
 
 // A source's `handed_over` may be of an attempt that it has left.
@@ -152,7 +154,9 @@ class Ledger : public BlockLedger {
     store();
   }
   // Moves on to a later stage, and notes the time.
-  void advance(Stage stage, Instant now, std::string_view reason = {});
+  void advance(Stage stage, Instant now, std::string_view reason = {}, Remark remark = {});
+  // What goes with the ending in `record`, which is this ledger's. Any thread may call it.
+  Remark remark_on(const Record& record) const;
 
   // The destination has promised not to take the VM that was handed over, or the source acts on
   // that. An agent that did not know of this would run the VM twice, so it cannot open the ledger.

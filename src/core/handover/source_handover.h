@@ -218,7 +218,7 @@ class SourceHandover {
   Result<> check_has_not_run_since(const wire::Status& refusal) const;
   bool is_possible(const wire::Status& status) const;
   bool is_loaded() const { return is_ready_in(Stage::kPaused) && peer_stage_ == Stage::kPaused; }
-  void advance(Stage stage, Instant now, std::string_view reason = {});
+  void advance(Stage stage, Instant now, std::string_view reason = {}, Remark remark = {});
   std::string_view how_to_keep() const {
     return is_offered() ? "only its manager can keep it here now" : "use cancel instead";
   }
