@@ -57,9 +57,12 @@ double ended_unix_s(const v1::Migration& record) {
   return static_cast<double>(record.started_unix_ms()) / 1000 + record.total_s();
 }
 
+std::pair<uint64_t, int64_t> rank_of(const v1::Migration& record) {
+  return {place_of(record), record.started_unix_ms()};
+}
+
 bool began_before(const v1::Migration& one, const v1::Migration& other) {
-  return std::pair(place_of(one), one.started_unix_ms()) <
-         std::pair(place_of(other), other.started_unix_ms());
+  return rank_of(one) < rank_of(other);
 }
 
 void forget_blackout(v1::Migration& migration) {

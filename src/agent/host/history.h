@@ -115,7 +115,8 @@ class History {
 };
 
 double ended_unix_s(const v1::Migration& record);
-// Whether `one` began on this host before `other` did.
+// The order in which migrations began on this host.
+std::pair<uint64_t, int64_t> rank_of(const v1::Migration& record);
 bool began_before(const v1::Migration& one, const v1::Migration& other);
 
 // For a status that lacks an edge of the blackout. A part must not pass for the whole.

@@ -4,13 +4,13 @@
 #include <string_view>
 
 #include "agent/observing/time_left.h"
-#include "core/handover/admission.h"
-#include "core/migration/summary.h"
+#include "core/ownership/move.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
 
 std::string to_string(MigrationId id);
+MigrationId id_in(std::string_view text);
 
 // Turns one migration's summaries into what the API says of it. It remembers enough to tell the
 // present rate, and notes in the ledger what it has shown, so that no later agent shows less.
@@ -51,7 +51,9 @@ void log_status(std::string_view event, const v1::Migration& status);
 // What a host says of a migration that has ended and is only in its history.
 wire::Status last_word(const v1::Migration& ended);
 
-// What the handover needs to know of an entry in the history.
-std::optional<Past> to_past(const std::optional<v1::Migration>& stored);
+// What the rules of ownership need to know of a status, or of an entry in the history.
+ownership::Move to_move(const v1::Migration& known);
+std::optional<ownership::Move> to_move(const std::optional<v1::Migration>& known);
+std::vector<ownership::Move> moves_of(std::string_view vm, std::span<const v1::Migration> all);
 
 }  // namespace pageferry
