@@ -34,17 +34,10 @@ class StatusWriter {
   TimeLeft time_left_;
 };
 
-// Whether `past` is of another attempt at this destination, which for all it says has run the VM.
-// `followed` is the one that the source had left when this one began.
-bool may_have_been_overtaken(const v1::Migration& attempt, const std::optional<v1::Migration>& past,
-                             AttemptId followed);
-
 // An attempt that has failed is no ending while the source may begin another.
 v1::Migration as_shown(v1::Migration status);
 void show_as_unknown(v1::Migration& open, std::string_view why);
 bool awaits_last_word(const v1::Migration& status);
-// For an attempt that is about to be shown in the place of one that has failed.
-void inherit_marks(const v1::Migration& last, Ledger& ledger);
 
 void log_status(std::string_view event, const v1::Migration& status);
 
