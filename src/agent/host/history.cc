@@ -249,6 +249,15 @@ std::vector<v1::Migration> History::all() const {
   return records;
 }
 
+std::vector<v1::Migration> History::of_vm(std::string_view vm) const {
+  ScopedLock lock(mutex_);
+  std::vector<v1::Migration> records;
+  for (const auto& [id, record] : records_) {
+    if (record.vm() == vm) records.push_back(record);
+  }
+  return records;
+}
+
 void History::load() {
   ScopedLock lock(mutex_);
   std::error_code error;

@@ -80,6 +80,8 @@ class History {
 
   // Oldest first, by when they started.
   std::vector<v1::Migration> all() const;
+  // In no order.
+  std::vector<v1::Migration> of_vm(std::string_view vm) const;
 
  private:
   History(std::filesystem::path dir, size_t kept_ended, std::filesystem::path shown_dir)
