@@ -64,13 +64,23 @@ pageferry_library(agent
     membership/fleet_member.cc membership/former_sockets.cc
     membership/planner_call.cc
     membership/uplink.cc
+    evidence/attendance.cc
+    evidence/stores.cc
     agent.cc
     agent_metrics.cc
+    arrivals.cc
     authenticator.cc
     descriptor_store.cc
+    dispatcher.cc
+    door.cc
     examination.cc
+    listing.cc
+    orders.cc
+    requests.cc
+    roster.cc
     sockets.cc
     startable.cc
+    vmm_server.cc
   LINKS pf_driver pf_delta pf_daemon pf_memory pf_vmm pf_facts PkgConfig::XXHASH ${GRPC_REFLECTION}
         pugixml::pugixml)
 

@@ -34,6 +34,8 @@ class StatusWriter {
   TimeLeft time_left_;
 };
 
+inline bool has_ended(const v1::Migration& known) { return known.phase() == v1::PHASE_ENDED; }
+
 // An attempt that has failed is no ending while the source may begin another.
 v1::Migration as_shown(v1::Migration status);
 void show_as_unknown(v1::Migration& open, std::string_view why);

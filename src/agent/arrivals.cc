@@ -1,0 +1,132 @@
+#include "agent/arrivals.h"
+
+#include <algorithm>
+
+#include "agent/dry_run/inquiry.h"
+#include "agent/host/headroom.h"
+#include "core/ownership/attempts.h"
+#include "core/ownership/routing.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+// A refusal need only outlast the hellos that are on their way.
+constexpr size_t kMaxRefusals = 64;
+
+wire::Frame reject(bool for_good, std::string_view reason) {
+  return wire::Reject{for_good, reason};
+}
+
+}  // namespace
+
+std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
+  const wire::Hello& hello = greeted.hello;
+  // A caller may have put its hello off until after a reload.
+  if (greeted.connection->stream().is_peer_revoked()) {
+    return reject(true, "this host's certificate is revoked there");
+  }
+  if (hello.purpose == wire::Purpose::kDebrief) return debriefs_.adopt(greeted);
+  std::string peer = greeted.connection->peer();
+  auto hand_to = [&](Migration& migration) {
+    // The migration owns the connection, and refuses by itself until the disk has its ending.
+    greeted.connection->on_refusal([this, &migration](wire::Status& refusal) {
+      if (!migration.lacks_last_word()) return;
+      const ownership::Move copy = to_move(migration.status());
+      warn_of_later_run(copy, stores_.evidence_on(copy), refusal);
+    });
+    static_cast<Incoming&>(migration).adopt(std::move(greeted));
+    return std::nullopt;
+  };
+
+  // A last word goes to the ledgers first, so that one which is being saved has it too.
+  Migrations running = roster_.under_way();
+  for (size_t i = 0; is_last_word(hello.purpose) && i < running.size(); ++i) {
+    Record record = running[i]->record();
+    if (record.id == hello.id && record.peer.view() == peer) running[i]->note_last_word();
+  }
+  const ownership::CallEvidence evidence = stores_.evidence_on_call(hello, peer, running);
+  // This thread must never wait for the disk.
+  if (std::optional<LastWord> word = last_word_in(hello, peer, evidence.saved)) {
+    roster_.spawn(
+        [this, word, id = to_string(hello.id), may_have_failed = hello.after.has_value()] {
+          stores_.stop_awaiting_source(id, *word, may_have_failed);
+        });
+  }
+  ownership::Verdict verdict = ownership::route(hello, peer, door_.takes_vms_from(peer), evidence);
+  if (const auto* rejection = std::get_if<wire::Reject>(&verdict)) return *rejection;
+  if (const auto* ending = std::get_if<wire::Status>(&verdict)) return *ending;
+  if (const auto* join = std::get_if<JoinMigration>(&verdict))
+    return hand_to(*running[join->index]);
+  if (std::holds_alternative<AnswerDryRun>(verdict)) return answer_dry_run(hello, peer);
+
+  return door_.hold([&](Door::State door) -> std::optional<wire::Frame> {
+    if (Result<> open = door_.check_open_to(peer, door); !open) {
+      return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
+    }
+    if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
+    // A retry has the id of the last, whose refusal must not stand for it.
+    if (Result<> room = hello.after ? check_headroom_for_migration(roster_.under_way().size())
+                                    : check_headroom_for(hello.id, peer);
+        !room) {
+      return reject(true, room.error().message);
+    }
+    Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
+    if (!migration) return reject(false, migration.error().message);
+    return hand_to(**migration);
+  });
+}
+
+wire::Prospect Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
+  wire::Prospect prospect = prospect_for(host_, hello, peer);
+  Result<> welcome = door_.check_open_to(peer, door_.state());
+  if (welcome) welcome = check_room_for(peer);
+  if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());
+  if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
+  return prospect;
+}
+
+Result<> Arrivals::check_room_for(std::string_view peer) {
+  PF_TRY(roster_.check_room(Role::kDestination));
+  size_t from_peer = std::ranges::count_if(roster_.under_way(), [&](const auto& migration) {
+    Record other = migration->record();
+    return other.role == Role::kDestination && other.peer.view() == peer;
+  });
+  if (from_peer >= kMaxMigrationsFromPeer) {
+    return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
+  }
+  return {};
+}
+
+// A refusal stands when the shortage has passed. The source may have given up while a lane's hello
+// was on its way, and a migration that began only to fail would use up the waiting VMM.
+Result<> Arrivals::check_headroom_for(MigrationId id, const std::string& peer) {
+  for (const Refusal& refusal : refusals_) {
+    if (refusal.id == id && refusal.peer == peer) return std::unexpected(refusal.why);
+  }
+  Result<> room = check_headroom_for_migration(roster_.under_way().size());
+  if (room) return {};
+  if (refusals_.size() == kMaxRefusals) refusals_.pop_front();
+  refusals_.push_back({id, peer, room.error()});
+  return room;
+}
+
+Result<std::shared_ptr<Migration>> Arrivals::begin_incoming(const wire::Hello& hello,
+                                                            std::string_view peer) {
+  Record record{.role = Role::kDestination,
+                .id = hello.id,
+                .attempt = {draw_random<uint64_t>() | 1},
+                .peer = peer,
+                .lend_pages = hello.lend_pages,
+                .hole_bytes = hello.hole_bytes,
+                .key = hello.key,
+                .ticket = hello.ticket};
+  auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
+  if (hello.after) follow_attempt(*hello.after, stores_.saved(hello.id), file->ledger());
+  auto migration = std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()),
+                                              nullptr, Traits::parse(hello.traits));
+  roster_.run(migration);
+  return migration;
+}
+
+}  // namespace pageferry

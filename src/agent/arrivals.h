@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "agent/door.h"
+#include "agent/evidence/stores.h"
+#include "agent/migration/acceptor.h"
+
+namespace pageferry {
+
+// Takes the calls of other hosts, and begins the migrations that bring VMs here. Only the
+// Acceptor's thread uses it.
+class Arrivals {
+ public:
+  Arrivals(Host& host, Roster& roster, Door& door, Stores& stores, Debriefs& debriefs)
+      : host_(host), roster_(roster), door_(door), stores_(stores), debriefs_(debriefs) {}
+
+  // Hands the connection on, or else returns the answer.
+  std::optional<wire::Frame> route(Greeted& greeted);
+
+ private:
+  struct Refusal {
+    MigrationId id;
+    std::string peer;
+    Error why;
+  };
+
+  wire::Prospect answer_dry_run(const wire::Hello& hello, const std::string& peer);
+  Result<> check_room_for(std::string_view peer);
+  Result<> check_headroom_for(MigrationId id, const std::string& peer);
+  Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
+                                                    std::string_view peer);
+
+  Host& host_;
+  Roster& roster_;
+  Door& door_;
+  Stores& stores_;
+  Debriefs& debriefs_;
+  std::deque<Refusal> refusals_;  // The latest.
+};
+
+}  // namespace pageferry
