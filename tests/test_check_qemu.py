@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from qemu.versions import QEMU
 
+pytestmark = pytest.mark.heavy
+
 SMALL_VM = "-m 16M -nodefaults -display none -machine memory-backend=ram"
 SMALL_VM += " -object memory-backend-memfd,id=ram,size=16M,share=on"
 

@@ -70,6 +70,7 @@ def _bind_to_own_libraries(root: Path, home: Path) -> None:
     libraries = home / "usr/lib/x86_64-linux-gnu"
     loader = ["--set-interpreter", libraries / "ld-linux-x86-64.so.2"]
     output("patchelf", *loader, "--force-rpath", "--set-rpath", libraries, root / "usr/bin" / QEMU)
+    (root / "usr/bin/qemu-bundle").symlink_to("../..")  # Where it looks for firmware and modules.
 
 
 @functools.cache

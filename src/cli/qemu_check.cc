@@ -23,6 +23,12 @@ using qemu::TrialResult;
 // It takes a tenth of a second. A QEMU into which nothing can be preloaded would wait for ever.
 constexpr Duration kPatience = 15s;
 
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool kHasSanitizer = true;
+#else
+constexpr bool kHasSanitizer = false;
+#endif
+
 struct Ending {
   int status = 0;  // As waitpid() gives it.
   std::string last_line;
@@ -79,6 +85,7 @@ Finding check_qemu(const std::filesystem::path& qemu, const std::filesystem::pat
     return {kWarning, "no VM of QEMU can move here: " + found.error().message,
             "install the package pageferry-qemu"};
   }
+  if (kHasSanitizer) return {kWarning, "not tried: a sanitizer cannot be preloaded into it"};
   Result<Ending> ending = run_trial(qemu, adapter);
   auto is = [&](TrialResult result) {
     return ending && WIFEXITED(ending->status) &&
