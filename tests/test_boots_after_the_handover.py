@@ -90,3 +90,27 @@ def test_or_once_the_destination_has_failed_to_run_it(rig, a, b):
         await_the_question(move)
         assert_runs_on(boot(rig, move, a))
         assert a.wait(move.id).outcome == "lost"
+
+
+@pytest.mark.parametrize("vmm", ["was killed", "has exited"])
+def test_a_supervisor_that_keeps_trying_is_refused_after_the_move_too(rig, a, b, vmm):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        if vmm == "was killed":
+            kill(move.leaving, a)
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        assert_is_refused(rig, move, "has moved to b and runs there")
+        assert_healthy(move.arriving)
+
+
+@pytest.mark.parametrize("destination", ["has shut it down", "is down", "does not answer"])
+def test_but_not_once_the_destination_may_have_lost_the_vm(rig, a, b, destination):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy").assert_moves()
+        kill(move.arriving, b)
+        if destination != "has shut it down":
+            b.kill() if destination == "is down" else stall(b)
+        assert_runs_on(boot(rig, move, a))
+        if destination == "does not answer":
+            b.resume()
