@@ -36,7 +36,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--downtime-ms", type=int, default=50, metavar="N", help="allowed to both movers [50]")
     add("--switch-after", type=int, metavar="S", help="order postcopy then [after the first pass]")
     add_settings_option(parser)
-    add("--give-up", type=float, default=300, metavar="S", help="on a move after so long [300]")
+    add("--give-up", type=float, default=600, metavar="S", help="on a move after so long [600]")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
     arguments = parser.parse_intermixed_args()
