@@ -53,7 +53,7 @@ A simulated block is one byte, so that 768 GiB fit. In the family `deltas`, each
 laid out whenever the shipped `Differ` or `Patcher` needs them, and recognised afterwards. Each bit of the byte is one way in which a block changes. One of them changes a slice and keeps its tag, so mismatches are common.
 
 The other families keep the stand-in. Real patches have other sizes, so every seed in `seeds.txt` would have come to play something else, and the scenarios would hash hundreds of GiB.
-The family found no bug in the product.
+40,000 fresh seeds of the family found no bug in the product.
 
 Wrong guesses:
 - The first bug planted in `Differ` never stored a fingerprint. The simulator did not catch it, and was right: such a block never compares equal, and is only sent again. A fingerprint that is stored once and then goes stale is caught at once.
