@@ -8,24 +8,18 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 [the known issues](../docs/known-issues.md) say what a user can do about them.
 
 <!-- ./dev journal writes from here -->
-- [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](bugs/ownership/boot-beside-a-paused-vmm.md): open.
-- [A `retry` is accepted and begins nothing](bugs/ownership/first-retry-began-nothing.md): open.
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
-- [A domain that libvirt had left paused was said to run on](bugs/libvirt/paused-domain-said-to-run-on.md): partly fixed.
-- [A destination's `cancelled` or `failed` was open again after a restart](bugs/ownership/ending-opens-again.md): partly fixed.
-- [A destination says `failed`, and after a `retry` says `completed`](bugs/ownership/failed-and-then-completed.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
-- [An ending that the disk had missed was open again after the agent's restart](bugs/ownership/unsaved-ending-opens-again.md): partly fixed.
-- [A blackout was shown without the time that the resume took](bugs/reporting/blackout-without-the-resume.md): partly fixed.
+- [A destination with a poorer CPU crashed the guest](bugs/qemu/poorer-cpu-crashed-the-guest.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (38), [ownership](bugs/ownership/README.md) (74), [qemu](bugs/qemu/README.md) (40), [reporting](bugs/reporting/README.md) (33), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (29), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
+All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (76), [qemu](bugs/qemu/README.md) (41), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
 <!-- to here -->
 
 ## The rest

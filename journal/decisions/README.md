@@ -40,6 +40,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
 
 ## Surviving failures
+- [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
 - [running-out](running-out.md): an agent that lacks descriptors, threads or memory waits, and loses no VM.
@@ -53,6 +54,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
 - [debrief](debrief.md): how each host comes to have the other's half of an explanation.
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
+- [one-release-back](one-release-back.md): today's programs work with the last release, and are tested against its real ones.
+- [cutting-transfer](cutting-transfer.md): precopy, the block table, one queue of pieces and the deltas each get a home.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
 
 ## QEMU
@@ -61,6 +64,9 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
 - [blackout-steps](blackout-steps.md): how the blackout is split into the steps that it waited for, and how passes keep their reasons.
+- [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.
+- [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
+- [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 
@@ -83,5 +89,6 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
 - [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.
 - [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
+- [link-at-100-gbit](link-at-100-gbit.md): making the proxy carry 100 Gbit, and telling when it cannot.
 - [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.

@@ -11,6 +11,8 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
 - [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
 - [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
+- [roofline](roofline.md): cycles a byte for each stage, beside the machine's limits and QEMU's multifd.
+- [storms-under-qemu](storms-under-qemu.md): storms of faults on real KVM vCPUs, beside QEMU's own postcopy.
 - [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
 - [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
 - [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.

@@ -4,15 +4,17 @@
 
 | bug | state |
 | --- | --- |
-| [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
 | [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
 | [An abort that crossed the offer of a paused domain lost it](abort-crossed-the-offer.md) | fixed |
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
+| [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
 | [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
+| [A drain slowed libvirt's guests, and its deadline did nothing for them](drains-slowed-domains-and-ignored-deadlines.md) | fixed |
 | [The dry run of every domain said that it would not move](dry-run-of-a-domain.md) | fixed |
+| [A drain's dry run promised a domain that QEMU cannot migrate](dry-run-promised-a-blocked-domain.md) | fixed |
 | [`status` showed an earlier move as the one that QEMU had just made](earlier-move-passed-for-qemus-own.md) | fixed |
 | [pageferry-qemu ran itself for ever](emulator-ran-itself.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
@@ -34,6 +36,7 @@
 | [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
 | [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
+| [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
 | [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |

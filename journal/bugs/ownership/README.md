@@ -4,19 +4,15 @@
 
 | bug | state |
 | --- | --- |
-| [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](boot-beside-a-paused-vmm.md) | open |
-| [A `retry` is accepted and begins nothing](first-retry-began-nothing.md) | open |
-| [A destination's `cancelled` or `failed` was open again after a restart](ending-opens-again.md) | partly fixed |
-| [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
-| [An ending that the disk had missed was open again after the agent's restart](unsaved-ending-opens-again.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
 | [`abandon` destroyed a VM that was handed over and whole](abandon-of-a-whole-vm.md) | fixed |
 | [`abandon` was accepted while the VMM lived](abandon-while-the-vmm-lives.md) | fixed |
 | [The API's `Cancel` succeeded for a VM that was left paused](api-cancel-left-a-vm-paused.md) | fixed |
 | [`status` did not tell of a VM that had arrived stopped](arrived-stopped-untold.md) | fixed |
+| [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](boot-beside-a-paused-vmm.md) | fixed |
 | [A boot was unseen while it waited for a stalled agent](boot-unseen-while-it-waits.md) | fixed |
 | [`cancel VM` was answered from an earlier move's record](cancel-answered-from-an-earlier-move.md) | fixed |
 | [A `cancel` is confirmed, and a `retry` then moves the VM after all](cancel-confirmed-before-the-resume.md) | fixed |
@@ -26,8 +22,11 @@
 | [A detach went unheard if the connection had just broken](detach-on-a-broken-connection.md) | fixed |
 | [A VM was discarded if its source's VMM died just as it was to resume it](dying-vmm-was-given-the-vm-back.md) | fixed |
 | [A destination on an empty or damaged disk forgot a boot that it had seen](empty-disk-forgot-a-boot.md) | fixed |
+| [A destination's `cancelled` or `failed` was open again after a restart](ending-opens-again.md) | fixed |
 | [Three endings that a host worked out later were false](endings-worked-out-wrongly.md) | fixed |
+| [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | fixed |
 | [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
+| [A `retry` is accepted and begins nothing](first-retry-began-nothing.md) | fixed |
 | [Both hosts waited for ever after a cancel that the source's disk had missed](forgotten-cancel-leaves-both-waiting.md) | fixed |
 | [A restart forgot an accepted `postcopy`](forgotten-postcopy-order.md) | fixed |
 | [A truthful `take-over` at a former destination runs a VM twice](former-destination-takes-over.md) | fixed |
@@ -51,6 +50,7 @@
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
+| [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
 | [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |
@@ -59,6 +59,7 @@
 | [A `retry` ran the old copy beside a VMM that had yet to attach](retry-came-before-a-vmm-attached.md) | fixed |
 | [A `retry` is accepted and does nothing](retry-did-nothing.md) | fixed |
 | [A `retry` ran a stale copy in the stalled VMM of an earlier attempt](retry-joined-an-earlier-attempt.md) | fixed |
+| [`retry --to` the source itself exits with 0, and does nothing](retry-to-the-source-itself.md) | fixed |
 | [A VM was lost with a state that no agent had read](saved-state-that-no-agent-read.md) | fixed |
 | [After a completed postcopy, the source kept its copy and a job for good](source-kept-a-dead-copy.md) | fixed |
 | [A source waited for ever for a destination that had completed and lost its disk](source-never-hears-of-an-arrival.md) | fixed |
@@ -74,6 +75,7 @@
 | [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
 | [A restarted source says `unknown` of a managed move, and then `completed`](unknown-and-then-completed.md) | fixed |
 | [A cancel that the source's disk had missed was never told to the destination](unsaved-cancel-is-never-told.md) | fixed |
+| [An ending that the disk had missed was open again after the agent's restart](unsaved-ending-opens-again.md) | fixed |
 | [A VM that was left paused could be overlooked, or go unnoticed](vm-left-paused-goes-unnoticed.md) | fixed |
 | [A VM that was lost with its source did not pause the rollout](vm-lost-with-its-source-pauses-nothing.md) | fixed |
 | [The destination took a VM for a VMM that had died](vm-taken-for-a-dead-vmm.md) | fixed |

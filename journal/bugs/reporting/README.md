@@ -4,11 +4,11 @@
 
 | bug | state |
 | --- | --- |
-| [A blackout was shown without the time that the resume took](blackout-without-the-resume.md) | partly fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
 | [After a `retry` or a restart, the blackout is too short or laid on the wrong step](blackout-after-a-retry.md) | fixed |
 | [Under libvirt the status gave three times the true blackout](blackout-counted-from-the-order.md) | fixed |
 | [A blackout was too short, or passes too few, after crashes near the pause](blackout-short-after-a-crash.md) | fixed |
+| [A blackout was shown without the time that the resume took](blackout-without-the-resume.md) | fixed |
 | [Status said that others kept the link full, which it cannot know](contended-was-said-as-a-fact.md) | fixed |
 | [`explain` could not tell that a fault had waited for a cut link](cut-unexplained.md) | fixed |
 | [A VM whose VMM died while paused was said to run on](dead-vm-said-to-run-on.md) | fixed |
@@ -27,6 +27,7 @@
 | [A host that was drained in time was overdue once it was powered off](overdue-after-the-fact.md) | fixed |
 | [A failed offer with postcopy left libvirt a job that never ended](postcopy-told-too-early.md) | fixed |
 | [A test wanted some postcopy of a domain that could arrive without any](postcopy-was-over-before-the-resume.md) | fixed |
+| [A VM that its tenant powered off in precopy was called lost](power-off-in-precopy-was-called-lost.md) | fixed |
 | [A destination's progress fell to 0 on a `retry`](progress-falls-on-a-retry.md) | fixed |
 | [A destination waits for ever for a `retry` on a source that has rebooted](rebooted-source-said-to-keep-a-vm.md) | fixed |
 | [A restarted agent listed no VM while one ran](restarted-agent-listed-no-vms.md) | fixed |
@@ -37,3 +38,4 @@
 | [The command exited with 0 when its output could not be written](unwritten-output.md) | fixed |
 | [`cancel` says that a VM stays at the source, which it has left](vm-said-to-stay-that-had-left.md) | fixed |
 | [A watch without a planner outlasted both `--patience` and `--deadline`](watch-outlasts-its-patience.md) | fixed |
+| [The wire's page said that a VM with a manager gets no second attempt](wire-page-denied-second-attempts.md) | fixed |

@@ -10,10 +10,12 @@
 | [An agent that was short of processes did not stop on SIGTERM](agent-short-of-processes-did-not-stop.md) | fixed |
 | [A user that could not be looked up stopped the agent for good](agent-stopped-for-good.md) | fixed |
 | [A restarted agent waited for dead VMMs, and would not stop](agent-waited-for-dead-vmms.md) | fixed |
+| [`check` said "ready" where no domain could attach](check-did-not-try-qemu.md) | fixed |
 | [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
 | [An empty or zero value meant something wider](empty-values-meant-something-wider.md) | fixed |
+| [Every package called itself 0.1.0](every-package-had-one-version.md) | fixed |
 | [A keeper ran on cores that were set aside for guests](keeper-left-the-agents-cores.md) | fixed |
 | [A cancel during the launch left a VMM behind](launched-vmm-left-behind.md) | fixed |
 | [A launched VMM was shut out once its launcher had exited](launched-vmm-shut-out.md) | fixed |
@@ -29,6 +31,7 @@
 | [A shutdown goes ahead in postcopy once ten agents have failed to start](shutdown-gives-up-on-the-agent.md) | fixed |
 | [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | fixed |
 | [A shutdown missed a postcopy that only a stalled VMM knew of](shutdown-misses-a-stalled-vmm.md) | fixed |
+| [Configurations, certificates and etcd as sites have them got the wrong complaint, or none](site-setups-named-the-wrong-fault.md) | fixed |
 | [After five cancels, a host turned the VM away](start-limit-of-incoming-vms.md) | fixed |
 | [Under strict overcommit, a file that shrank killed the agent](strict-overcommit.md) | fixed |
 | [The guard against other ledgers passed when the agent did not answer](upgrade-guard-failed-open.md) | fixed |
