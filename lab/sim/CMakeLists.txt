@@ -1,6 +1,6 @@
 add_library(sim OBJECT
-  arriving_vm.cc blocks.cc connection.cc fiber.cc guest.cc host.cc leaving_vm.cc main.cc manager.cc migration.cc
-  mishaps.cc network.cc pace.cc plan.cc real_deltas.cc run.cc scenario.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
+  arriving_vm.cc blocks.cc connection.cc fiber.cc guest.cc host.cc host_evidence.cc leaving_vm.cc main.cc manager.cc migration.cc
+  mishaps.cc network.cc pace.cc plan.cc real_deltas.cc run.cc scenario.cc stores.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
   vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
 target_link_libraries(sim PUBLIC pf_delta pf_driver pf_guest CLI11::CLI11)

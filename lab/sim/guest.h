@@ -42,6 +42,10 @@ class Guest {
   void note_rerouting() { is_rerouted_ = true; }
   bool is_rerouted() const { return is_rerouted_; }
 
+  // From its disks, which no paused copy fits any more.
+  void boot_afresh() { was_booted_ = true; }
+  bool was_booted() const { return was_booted_; }
+
   void run_on(Vmm& vmm);
   void stop_on(const Vmm& vmm);
 
@@ -82,6 +86,7 @@ class Guest {
   std::optional<Vcpus> vcpus_;
   Vmm* runner_ = nullptr;
   uint64_t run_ = 0;  // Counts its stops, each of which cancels the operations that were due.
+  bool was_booted_ = false;
   bool has_moved_ = false;
   bool has_stayed_ = false;
 };

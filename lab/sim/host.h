@@ -2,14 +2,15 @@
 
 #include <deque>
 #include <list>
-#include <map>
+#include <set>
 
-#include "sim/migration.h"
+#include "core/ownership/routing.h"
+#include "sim/stores.h"
 
 namespace pageferry::sim {
 
 // A machine with its clock, its disk, its VMMs and an agent that comes and goes. The agent runs
-// the shipped driver, and the same core/handover/admission.h as agent/agent.cc.
+// the shipped driver, and core/ownership decides for it as for the shipped agent.
 class Host {
  public:
   Host(World& world, std::deque<Host>& hosts, std::deque<Guest>& guests);
@@ -30,12 +31,23 @@ class Host {
   bool takes_orders() const { return agent_ && !process_.is_stopped(); }
   bool destroyed() const { return destroyed_; }
 
+  // The agent's checks before an operator's retry, take-back or take-over.
+  Result<> check_is_not_stale(Migration& migration) const;
+  // What a source makes of this host's answer to its query. The call itself is not modelled.
+  Result<> check_has_no_vm(const Guest& guest);
+
   // For its migrations.
   std::unique_ptr<Connection> connect(size_t host, Channel channel);
   driver::Host& driver() { return agent_->driver; }
   // Fails while the agent can have no more descriptors or memory.
   Result<> check_resources() const;
-  void remember(const Summary& summary, bool ended);
+  void remember(Migration& migration, const Summary& summary, bool ended);
+  void revise_refusal(Migration& migration, wire::Status& refusal) const;
+  bool has_noted_boot(const Guest& guest) const {
+    return stores_.noted_boots.contains(id_of(guest));
+  }
+  // Whether a VMM lives that has yet to attach.
+  bool has_unheard_vmm(ownership::VmmId apart_from = 0) const;
   const Summary* recall(const Guest& guest) const;
   void succeed(Outgoing& last);
   void remove_later(Migration& migration);
@@ -45,17 +57,17 @@ class Host {
   void stop_agent(Instant until) { process_.stop_until(until); }
   void exhaust_resources(Instant until) { short_until_ = std::max(short_until_, until); }
   void destroy();
+  // Somebody starts the VM here from its disks. No agent may be stopped meanwhile.
+  void boot(Guest& guest, bool sees_notices);
 
  private:
-  using History = std::map<MigrationId, Summary>;
-
   struct Agent {
     Agent(Host& host, Duration reattach_time);
 
     driver::Host driver;
-    History history;
     std::list<std::unique_ptr<Migration>> migrations;
-    size_t unattached = 0;
+    std::set<const Vmm*> unattached;
+    Instant awaits_vmms_until;
   };
 
   void start_agent(Duration attach_time);
@@ -66,6 +78,21 @@ class Host {
   void greet(std::unique_ptr<Connection> connection);
   std::optional<wire::Frame> route(std::unique_ptr<Connection>& connection,
                                    const wire::Hello& hello);
+  static std::string peer_name(const Guest& guest) {
+    return fmt::format("source{}", guest.plan().from);
+  }
+
+  // In host_evidence.cc.
+  std::vector<Record> records_of(const Guest& guest) const;
+  ownership::VmmId vmm_id(const Vmm* vmm) const;
+  ownership::Move move_of(Migration& migration, const Summary& summary, bool is_over) const;
+  ownership::Move move_of(Migration& migration) const;
+  std::vector<ownership::AttachedVmm> attached_vmms(const Guest& guest) const;
+  ownership::Evidence evidence_on(const Guest& guest) const;
+  ownership::Verdict judge(const wire::Hello& hello, const std::vector<Migration*>& running);
+  void end_stale_copies(const Guest& guest);
+  void note_boot(const Guest& guest);
+  void attach(Stores::Boot& boot);
 
   World& world_;
   std::deque<Host>& hosts_;
@@ -73,8 +100,7 @@ class Host {
   Process process_;
   Runtime runtime_{process_, nullptr};
   std::deque<Vmm> vmms_;
-  std::vector<History> disk_{1};  // All that it has held. The last is what it holds now.
-  bool disk_full_ = false;
+  Stores stores_;
   Instant short_until_;
   bool destroyed_ = false;
   uint64_t kills_ = 0;

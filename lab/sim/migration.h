@@ -32,6 +32,8 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
   Process& process() const;
   Guest& guest() const { return guest_; }
   Vmm* vmm() const { return vmm_; }
+  // An earlier agent has begun this attempt at the destination.
+  bool is_inherited() const { return is_inherited_; }
   bool has_claim() const { return vmm_ != nullptr && has_claim_; }
 
   driver::Runtime& runtime() override { return runtime_; }
@@ -66,6 +68,7 @@ class Migration : public virtual driver::Environment, protected Connection::Tap,
   const LedgerFile file_;
   Ledger ledger_;
   Runtime runtime_;
+  const bool is_inherited_ = vmm_ != nullptr && ledger_.record().role == Role::kDestination;
   bool has_claim_ = true;
   Stage traced_ = Stage::kPreparing;
   const Stage first_stage_ = ledger_.stage();
@@ -81,6 +84,9 @@ class Outgoing final : public Migration, private driver::SourceEnvironment {
 
  private:
   Dialer make_dialer(LaneId lane) override;
+  bool has_unheard_vmm() override;
+  bool has_run_here_since() override;
+  Namesake find_namesake(bool only_booted) override;
   Result<> keep_state(std::span<const std::byte> state) override;
   Result<std::optional<std::vector<std::byte>>> kept_state() override;
 
@@ -107,6 +113,8 @@ class Incoming final : public Migration, private driver::DestinationEnvironment 
  private:
   Result<std::unique_ptr<driver::ArrivingVm>> claim_vm() override;
   bool is_vm_claimed() override;
+  bool has_run_here_since() override;
+  void revise_refusal(wire::Status& refusal) override;
   bool has_spare_vmm() override { return true; }
   Result<std::optional<Launch>> launch_vmm() override;
 

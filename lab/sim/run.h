@@ -52,6 +52,7 @@ class Run {
     bool has_missed_cap = false;  // As the source has said.
     bool booted_afresh = false;   // On some other host, by someone who found no VMM for it.
     bool destination_destroyed = false;
+    bool was_retried = false;  // Since it was booted on one of its own hosts.
   };
   struct Pending {
     Mishap mishap;
@@ -76,6 +77,7 @@ class Run {
   bool take_back(size_t vm);
   bool retry(size_t vm);
   bool reroute(size_t vm);
+  void boot(size_t vm, Role side);
 
   void watch();
   bool has_settled(size_t vm);

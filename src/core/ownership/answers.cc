@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace pageferry::ownership {
 
 using Error::Kind::kRefused;
@@ -9,7 +11,7 @@ using wire::Refusal;
 
 Result<> check_has_no_vm(std::string_view peer, const Answer& answer, AttemptId left) {
   const auto& [there, rejection] = answer;
-  if (rejection.refusal == Refusal::kHasRunSince)
+  if (rejection.refusal == Refusal::kHasRunSince && !PF_BUG(detour_after_a_boot))
     return fail(kRefused, "{}: {}", peer, rejection.reason.view());
   bool rules_copy_out = there ? there->stage >= Stage::kPaused || there->lacks_state
                               : rejection.refusal == Refusal::kNoRecord;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace pageferry::ownership {
 namespace {
 
@@ -27,7 +29,8 @@ bool is_superseded(const Record& attempt, std::span<const Record> under_way,
   if (!can_be_superseded(attempt)) return false;
   auto owns_it = [&](const Record& other) {
     return other.id == attempt.id && other.attempt != attempt.attempt &&
-           (other.stage == Stage::kHandedOver || other.stage == Stage::kCompleted);
+           (other.stage == Stage::kHandedOver || other.stage == Stage::kCompleted ||
+            PF_BUG(any_attempt_supersedes));
   };
   std::optional<Past> past = to_past(saved);
   return std::ranges::any_of(under_way, owns_it) ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "core/ownership/staleness.h"
 #include "wire/reasons.h"
 
@@ -19,12 +20,13 @@ Route admit(const wire::Hello& hello, std::string_view peer, const CallEvidence&
 }
 
 bool has_run_here(const CallEvidence& evidence) {
-  return evidence.saved && has_run_since(*evidence.saved, evidence.copy);
+  return !PF_BUG(attempt_after_a_boot) && evidence.saved &&
+         has_run_since(*evidence.saved, evidence.copy);
 }
 
 // A disk that has lost the record must not make this host forget a boot that it saw.
 bool has_lost_boot(const CallEvidence& evidence) {
-  return !evidence.saved && evidence.boot_was_shown;
+  return !PF_BUG(boot_is_lost_with_the_disk) && !evidence.saved && evidence.boot_was_shown;
 }
 
 wire::Reject refuse_as_stale(const wire::Hello& hello, const CallEvidence& evidence) {
@@ -78,9 +80,11 @@ Verdict tell_ending(const wire::Hello& hello, const CallEvidence& evidence) {
 Verdict begin(const wire::Hello& hello, const CallEvidence& evidence) {
   if (!hello.after) return BeginMigration{};
   bool was_lost = evidence.saved && evidence.saved->outcome == Outcome::kLost;
-  if (was_lost || has_run_here(evidence) || has_lost_boot(evidence))
+  if ((was_lost && !PF_BUG(attempt_after_the_vm_has_run)) || has_run_here(evidence) ||
+      has_lost_boot(evidence))
     return refuse_as_stale(hello, evidence);
-  if (evidence.vmm_may_have_booted && !is_last_word(hello.purpose))
+  if (evidence.vmm_may_have_booted && !is_last_word(hello.purpose) &&
+      !PF_BUG(unheard_boot_is_not_awaited))
     return reject_for(Refusal::kJustRestarted);
   return BeginMigration{};
 }
@@ -130,7 +134,7 @@ Verdict route(const wire::Hello& hello, std::string_view peer, bool is_welcome,
 
 void warn_of_later_run(const Move& copy, const Evidence& evidence, wire::Status& refusal) {
   if (refusal.remark == Remark::kHasRunSince || !has_run_since(copy, evidence)) return;
-  refusal.remark = Remark::kHasRunSince;
+  if (!PF_BUG(refusal_hides_a_boot)) refusal.remark = Remark::kHasRunSince;
   refusal.reason =
       std::string_view(fmt::format("{}; {}", wire::kHasRunHere, refusal.reason.view()));
 }

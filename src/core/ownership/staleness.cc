@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "core/ownership/attempts.h"
 
 namespace pageferry::ownership {
@@ -66,6 +67,7 @@ bool is_loaded(const Move& copy) {
 }
 
 Result<> check_may_take_over(const Move& copy, const TakeOverEvidence& evidence) {
+  if (PF_BUG(take_over_after_a_boot)) return {};
   const std::optional<Move>& saved = evidence.saved;
   if ((saved && saved->vm_started_since_pause) || evidence.boot_is_noted)
     return refuse_as_stale(copy);
@@ -96,6 +98,7 @@ bool may_resume_again(const Move& ended, VmmId vmm, std::span<const Move> listed
 }
 
 bool is_outdated_by_boot(const Move& saved, VmmId booter, std::span<const Record> under_way) {
+  if (PF_BUG(boot_is_not_saved)) return false;
   // Another attempt may yet come to a destination that does not know the ending.
   bool may_yet_come =
       saved.role == Role::kDestination && (saved.kept_in || saved.outcome == Outcome::kUnknown);
