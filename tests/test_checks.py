@@ -122,6 +122,7 @@ def test_only_idle_work_shares_the_cores_of_a_test_that_needs_its_own():
     own_cores, shared_cores = (set(words[-1].split(",")) for words in (own, shared))
     assert (len(own_cores), len(shared_cores), own_cores & shared_cores) == (8, 24, set())
     assert idle == ["chrt", "--idle", "0"]
+    assert LARGE.prefix(shell("", "", lane=Lane.IDLE, is_favoured=True))[-1] == shared[-1]
 
 
 @pytest.mark.parametrize("machine", [LARGE, SMALL, Machine([0], 1), LARGE._replace(gib=4)])

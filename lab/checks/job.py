@@ -34,7 +34,7 @@ class Job(NamedTuple):
     tests: tuple[str, ...] = ()  # The system tests that it must report on.
     forbidden: str = ""  # It fails if its output has this text.
     compiles: bool = False  # It takes all the cores that it can get, and needs no root.
-    is_serial: bool = False  # In the idle lane it goes before the others, which have many threads.
+    is_favoured: bool = False  # In the idle lane, its threads go before those of the others.
 
 
 class Result(NamedTuple):

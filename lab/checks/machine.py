@@ -49,9 +49,11 @@ class Machine(NamedTuple):
         """The command that puts a job on its cores."""
         if not self.has_lanes:
             return []
-        if job.lane == Lane.IDLE:
-            return ["nice", "-n", "19"] if job.is_serial else ["chrt", "--idle", "0"]
-        return ["taskset", "-c", ",".join(map(str, self._cores_of(job.lane)))]
+        if job.lane == Lane.IDLE and not job.is_favoured:
+            return ["chrt", "--idle", "0"]
+        # A thread that is only nice can keep a test waiting, so it stays on the shared cores.
+        nice = ["nice", "-n", "19"] if job.lane == Lane.IDLE else []
+        return [*nice, "taskset", "-c", ",".join(map(str, self._cores_of(job.lane)))]
 
     def _least_seats(self) -> int:
         return _SEATS_PER_CORE // 2 if self.has_lanes else _SEATS_PER_CORE

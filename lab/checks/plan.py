@@ -67,6 +67,11 @@ def _chore(name: str, words: str, cost: Cost) -> Job:
     return job._replace(variables=Build("").variables)
 
 
+def _simulated(job: Job, has_long_seeds: bool) -> Job:
+    """Its time is virtual, but the simulator takes a seed that lasts five minutes for hung."""
+    return job._replace(lane=Lane.IDLE, after=_AWAITED, is_favoured=has_long_seeds)
+
+
 def builds(wanted: Sequence[Build]) -> Iterator[Job]:
     """They run one at a time, in this order, which their costs express."""
     for order, build in enumerate(wanted):
@@ -78,9 +83,9 @@ def builds(wanted: Sequence[Build]) -> Iterator[Job]:
 
 
 def chores() -> Iterator[Job]:
-    yield _chore("model", "model", Cost(400, 1))._replace(is_serial=True)
+    yield _chore("model", "model", Cost(400, 1))._replace(is_favoured=True)
     yield _chore("format", "format --check", Cost(300, 1))
-    yield _chore("lint/scripts", "lint scripts", Cost(300, 1))._replace(is_serial=True)
+    yield _chore("lint/scripts", "lint scripts", Cost(300, 1))._replace(is_favoured=True)
     yield _chore("fuzz/build", "fuzz --build", Cost(400, 1))._replace(compiles=True)
     yield _chore("lint/cpp", "lint cpp", Cost(300, 1))._replace(compiles=True)
     # The clock ends a fuzzer, so a starved one would try less.
@@ -103,8 +108,8 @@ def unit_tests(build: Build, costs: Costs, is_quick: bool = False) -> Iterator[J
             files={"CTestTestfile.cmake": f"subdirs([==[{build.folder}]==])\n"},
             forbidden="[  SKIPPED ]" if os.getenv("NO_SKIPS") else "",
         )
-        if name.startswith("sim"):  # Its time is virtual.
-            yield job._replace(lane=Lane.IDLE, after=_AWAITED, is_serial=name == "sim_full_size")
+        if name.startswith("sim"):
+            yield _simulated(job, has_long_seeds=bool(build.sanitize) or name == "sim_full_size")
         else:
             yield job._replace(command=[*command, "--timeout", "600"])
 
@@ -202,4 +207,4 @@ def soaks(build: Build, costs: Costs) -> Iterator[Job]:
         command = [sys.executable, "-m", "soak", "--keep={folder}", *words]
         cost = costs.of(f"soak/{run.name}", Cost(60, 2))
         job = build.job(f"soak/{run.label}", command, shlex.join(["soak", *words]), cost)
-        yield job._replace(lane=Lane.IDLE, after=_AWAITED) if is_simulated else job
+        yield _simulated(job, has_long_seeds=bool(build.sanitize)) if is_simulated else job
