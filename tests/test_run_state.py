@@ -11,6 +11,8 @@ from rig import wait_until
 from test_libvirt import CRAWL, booted
 from test_libvirt_attempts import join_a_fleet
 
+pytestmark = pytest.mark.heavy
+
 cloud = test_libvirt.cloud
 ACPI_PORTS = 0x600
 
@@ -63,7 +65,6 @@ def test_a_vm_that_its_user_has_stopped_is_not_said_to_run_on(rig, a, b):
     assert "runs on" in a.cli("status", "db1").stdout
 
 
-@pytest.mark.heavy
 @pytest.mark.parametrize(
     "options", [{}, {"memory": "private"}, {"emulator": NATIVE}], ids=["ours", "private", "native"]
 )
@@ -112,7 +113,6 @@ def test_a_crash_in_precopy_still_is(rig, a, b):
     assert a.wait("db1").outcome == "lost"
 
 
-@pytest.mark.heavy
 @pytest.mark.parametrize("memory", ["huge", "private"])
 def test_nor_does_a_domain_that_is_destroyed_in_precopy_fail_a_drain(rig, cloud, memory):
     operate, alpha, beta = join_a_fleet(rig, cloud)
@@ -127,7 +127,6 @@ def test_nor_does_a_domain_that_is_destroyed_in_precopy_fail_a_drain(rig, cloud,
     assert said.returncode == 0, said.stdout
 
 
-@pytest.mark.heavy
 def test_nor_is_one_lost_that_virsh_was_moving(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     Move(booted(cloud), alpha, beta, *CRAWL).await_progress()
