@@ -22,6 +22,7 @@ class Run {
 
   // Adds to the tally. A broken promise ends the process.
   void play(Tally& tally);
+  void seek(std::span<const std::string> promises) { world_.timeline.seek(promises); }
   std::string figures() const { return world_.pace.figures(); }
   const Pace& pace() const { return world_.pace; }
   // Lets the guests run on.

@@ -1,5 +1,6 @@
 #include "sim/timeline.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
@@ -33,7 +34,7 @@ void Timeline::broken(std::string_view promise, std::string_view how) const {
   fmt::print("seed {} breaks \"{}\" at {:.4f} ms: {}\n", seed_, promise,
              to_seconds(now_.time_since_epoch()) * 1e3, how);
   std::fflush(stdout);
-  std::_Exit(kBrokenPromise);
+  std::_Exit(std::ranges::count(sought_, promise) > 0 ? kSoughtPromise : kBrokenPromise);
 }
 
 }  // namespace pageferry::sim

@@ -4,6 +4,8 @@
 
 #include <functional>
 #include <queue>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "base/units.h"
@@ -15,9 +17,14 @@ class Timeline {
  public:
   using Event = std::move_only_function<void()>;
 
-  static constexpr int kBrokenPromise = 3;  // The exit code.
+  // Exit codes.
+  static constexpr int kBrokenPromise = 3;
+  static constexpr int kSoughtPromise = 4;
 
   Timeline(uint64_t seed, bool tracing) : seed_(seed), tracing_(tracing) {}
+
+  // If one of these is broken, the exit code says so.
+  void seek(std::span<const std::string> promises) { sought_ = promises; }
 
   Instant now() const { return now_; }
   void at(Instant time, Event event);
@@ -59,6 +66,7 @@ class Timeline {
 
   const uint64_t seed_;
   const bool tracing_;
+  std::span<const std::string> sought_;
   Instant now_;
   uint64_t posted_ = 0;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
