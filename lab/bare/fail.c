@@ -4,10 +4,10 @@
 
 // A vCPU that finds something wrong says so in its arena, and stops for good.
 void fail(const char* what) {
-  volatile struct Arena* mine = arena();
+  volatile char* failure = arena()->failure;
   size_t length = 0;
-  while (what[length] && length < sizeof mine->failure - 1) ++length;
+  while (what[length] && length < sizeof arena()->failure - 1) ++length;
   // Backwards, so that the harness sees all of it or nothing.
-  while (length--) mine->failure[length] = what[length];
+  while (length--) failure[length] = what[length];
   for (;;) __builtin_ia32_pause();
 }

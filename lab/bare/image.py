@@ -37,7 +37,15 @@ def compile_guest(folder: Path, board: ModuleType, *libraries: str) -> bytes:
     macros = [f"-D{name}={getattr(board, name)}" for name in board.MACROS]
     sources = [here / "boot.S", here / "fail.c", *sorted(folder.glob("*.[cS]"))]
     with tempfile.NamedTemporaryFile() as file:
-        command = ["gcc", *_FLAGS, *macros, f"-I{folder}", f"-T{here}/image.ld", *map(str, sources)]
+        command = [
+            "gcc",
+            *_FLAGS,
+            *macros,
+            f"-I{folder}",
+            f"-I{here}",
+            f"-T{here}/image.ld",
+            *map(str, sources),
+        ]
         subprocess.run([*command, *libraries, "-o", file.name], check=True)
         subprocess.run(["objcopy", "-O", "binary", file.name], check=True)
         return Path(file.name).read_bytes()

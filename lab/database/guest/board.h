@@ -4,7 +4,7 @@
 
 #include <stdint.h>
 
-enum Command { kLoad, kIdle, kRun, kCheck };
+#include "command.h"
 
 struct Control {
   uint64_t text_bytes;   // Of English at TEXT_ADDRESS.

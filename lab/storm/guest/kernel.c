@@ -10,7 +10,7 @@ enum { kNapVector = 6, kWakeVector = 0x20, kVectors };
 enum { kCode64 = 0x18, kSegments = 7 };  // As in boot.S.
 enum { kKvmClockMsr = 0x4b564d01, kKvmClockFlags = 29, kGuestStopped = 2 };
 
-// It follows the Arena.
+// It follows the StormArena.
 struct Processor {
   uint64_t segments[kSegments + 2];  // The last two describe the task.
   uint32_t task[26];
@@ -49,7 +49,7 @@ __attribute__((target("general-regs-only"))) void vcpu_prepare(uint64_t index) {
   gates[2 * kNapVector] = GATE((uintptr_t)on_nap);
   gates[2 * kWakeVector] = GATE((uintptr_t)on_wake);
 
-  struct Processor* own = (void*)(ARENAS_ADDRESS + index * ARENA_BYTES + sizeof(struct Arena));
+  struct Processor* own = (void*)(ARENAS_ADDRESS + index * ARENA_BYTES + sizeof(struct StormArena));
   for (int i = 0; i < kSegments; ++i) own->segments[i] = gdt[i];
   own->segments[kSegments] = (sizeof own->task - 1) | (uintptr_t)own->task << 16 | 0x89ULL << 40;
   own->task[1] = (uintptr_t)(own + 1);  // The stack that interrupts use.
