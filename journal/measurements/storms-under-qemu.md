@@ -3,6 +3,31 @@
 **Problem.** Every figure of the fault path came from threads that stand in for vCPUs. Real hosts have QEMU's pause, KVM's faults and libvirt's orders,
 and nothing said how we stand beside QEMU's own postcopy there. [`./dev bench storm`](../../lab/storm/README.md) does.
 
+## Before any work on the fault path
+7e9312a2, on quiet VMs of 32 cores without VAES and with shadow paging. Every read was right, and no run was void. Each cell has the lowest and the highest run.
+At 12 GiB a run of QEMU's takes five minutes, so it has one. The runs at 2 GiB took turns.
+
+| load | mover | runs | p99, ms | faults | slowest, ms | late, s | pause, ms | total, s | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thin-storm, 12 GiB, 255 vCPUs | pageferry | 4 | 1.6 to 2.9 | **8 to 13** | 1.6 to 2.9 | 0.38 to 0.47 | **344 to 396** | 7.5 to 7.9 | 3.2/2.7 |
+| | QEMU | 1 | 6,057 | 8,892 | 9,486 | 143 | 180 | 284 | 1.0/0.7 |
+| the same on 2 GiB | pageferry | 3 | 0.5 to 3.0 | **1 to 13** | 0.5 to 3.0 | 0.24 to 0.29 | **197 to 221** | 3.0 to 3.1 | 1.3/1.3 |
+| | QEMU | 3 | 4,421 to 4,831 | 3,259 to 3,551 | 5,974 to 7,485 | 24 to 25 | 162 to 177 | 47 to 51 | 1.0/0.7 |
+| the same on 12 GiB, 32 vCPUs | pageferry | 1 | 2.8 | 3,254 | 9.2 | 0.08 | 76 | 6.8 | 3.6/2.7 |
+| outrun, 12 GiB, 37 vCPUs | pageferry | 4 | 26 to 30 | 5,432 to 6,038 | 30 to 34 | 3.5 to 4.0 | **55 to 82** | 8.6 to 9.5 | 3.7/3.1 |
+| | QEMU | 1 | 991 | 7,119 | 5,138 | 139 | 40 | 284 | 1.0/0.7 |
+| the same on 2 GiB | pageferry | 3 | 27 to 28 | 807 to 874 | 28 to 32 | 0.76 to 0.79 | **60 to 82** | 2.5 to 2.6 | 2.0/1.9 |
+| | QEMU | 3 | 917 to 1,034 | 1,396 to 1,406 | 1,976 to 12,073 | 25 | 32 to 39 | 49 to 52 | 1.0/0.7 |
+
+- **The pause misses its must in every case**, at 1.2 to 2 times QEMU's by the medians. It grows with vCPUs, and with 255 of them also with memory. Its cause was not looked for.
+- **With 255 vCPUs, thin-storm has no storm.** The 200 MB that precopy leaves take 70 ms on the link, and cross during the pause. The agents counted no fault in the one run
+  in which we looked, so the guest's dozen are noise. That p99 says nothing of the fault path. A pause as short as QEMU's would hide the storm too: it takes heavier writers, or fewer vCPUs.
+- **The p99 and the late queries are a thirtieth of QEMU's or less, but that is easily done here.** QEMU's postcopy has one thread, which was always busy and moved 0.75 Gbit.
+  In the lab that thread also pays for the bridge and for the link's end of TCP, so a real host should be kinder to it. Its multifd gets 3.5 Gbit a channel under TLS over bare loopback.
+  Judge a change by pageferry's own figures.
+- outrun's p99 is the stand-in's: 32 vCPUs that each wait for a whole page. The guest and the agent agreed on it, at 25.8 and 26.2 ms. Its postcopy lasts 3.5 s and not about 1, since the
+  order comes after one pass, by when the loader has rewritten nearly everything.
+
 ## What the guest needed
 The test machines' KVM runs user mode natively and emulates the kernel's, at about a microsecond an instruction. So the guest has no kernel.
 
