@@ -8,7 +8,7 @@ add_executable(ballast_agent $<TARGET_OBJECTS:pageferry-agent>)
 target_link_libraries(ballast_agent PRIVATE ballast_waiver pf_agent)
 
 add_library(ballast_library SHARED $<TARGET_OBJECTS:pageferry>)
-target_link_libraries(ballast_library PRIVATE ballast_waiver pf_vmm)
+target_link_libraries(ballast_library PRIVATE ballast_waiver $<TARGET_PROPERTY:pageferry,LINK_LIBRARIES>)
 target_link_options(ballast_library PRIVATE $<TARGET_PROPERTY:pageferry,LINK_OPTIONS>)
 
 set(folder ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ballast)
