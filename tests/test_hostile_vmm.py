@@ -6,6 +6,7 @@ import os
 import random
 import re
 import resource
+import select
 import signal
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import pytest
 from fake_vmm import BEGIN, END, LOAD, PAUSE, RESUME, FakeVmm
 from relay import Relay, all_but, final_memory
 from rig import wait_until
+from rig.process import PATIENCE_S
 from rig.units import MiB
 from staging import SMALL, Staged
 from support import move
@@ -246,7 +248,9 @@ def test_vmms_that_say_nothing_or_nonsense_block_no_other(rig, a, b):
         for packet in (b"x", CONTENT[:60000], fake_vmm.message(fake_vmm.REPLY, bytes(2))):
             assert babbler.attach(a)
             babbler.socket.send(packet)
-            assert babbler.socket.recv(1) == b""
+            # Its own thread reads the socket, and answers the agent's questions.
+            (hung_up := select.poll()).register(babbler.socket, select.POLLRDHUP)
+            assert hung_up.poll(1000 * PATIENCE_S) and not babbler.commands
             assert list(a.vms()) == ["fake"], "its process lives, so its VM may too"
         assert_still_serves(rig, a, b)
 
