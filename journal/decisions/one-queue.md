@@ -20,6 +20,13 @@ Measured on 7d03e6b5, on a machine that other builds and tests kept over 95% bus
 idle even before the tail, while builds, lint and the simulator, which wait for nothing, had stages to themselves. That is the whole gain: the two
 kinds of work now run at once.
 
+## After
+| run | figure |
+| --- | --- |
+| `./dev test --quick`: 522 cases of every file, with all of it under `SCHED_IDLE` on a busy machine | 242 s, and 1,045 s of CPU. It has not been timed on a quiet one |
+| The builds with AddressSanitizer and ThreadSanitizer | 4,417 and 3,162 s of CPU |
+| The simulator's fixed seeds and planted bugs, with 4 workers | 922 s of CPU |
+
 ## Options
 | option | what became of it |
 | --- | --- |
@@ -37,7 +44,7 @@ kinds of work now run at once.
 | A rig's janitor no longer imports gRPC | 0.19 to 0.50 s to start a rig | 0.09 to 0.16 s |
 | The initramfs is built once | 0.23 s for each Linux test | 0.02 s |
 | Preloaded libraries are built once | 0.3 s of CPU for each use | a copy |
-| The simulator's tests have 4 workers, not one for each core | A search for a planted bug had 32 seeds under way when one had found it | not measured alone |
+| The simulator's tests have 4 workers, not one for each core | A search for a planted bug had 32 seeds under way when one had found it | 1,879 s of CPU for all of CTest's tests became 947, though the machine's load and the way that bugs are planted differed too |
 | The queue holds 20 GiB of huge pages for the whole run | Each VM grew and shrank the pool, under one lock | not measured alone |
 
 **Wrong guess.** We expected rebuilt images and libvirtd's start to be large costs. Of a libvirt test's 30 s, both hosts take 0.3 s to start, libvirt's
