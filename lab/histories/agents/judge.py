@@ -1177,15 +1177,17 @@ class Judge:
             last = before[-1], s
 
     def blackout(self, m):
-        """A host may give no figure, or say "at least", but give none that is too short."""
+        """A host may give no figure, but none that is too short. A source may say "at least"."""
         if not m.arrived or m.taken_over:
             return
         stood = 1000 * (m.ran["t"] - when(first(m.here, what="return", name="pause")))
         told = [("explain", op) for op in m.ordered("explain") if op["t0"] > m.over]
         # A host that the VM was sent away from has seen only an attempt that failed.
         for what, answer in told + [("status", m.last_word(host)) for host in (m.source, m.to)]:
-            if (ms := answer.get("blackout_ms")) and not answer.get("blackout_is_at_least"):
+            if ms := answer.get("blackout_ms"):
                 side = "source" if answer["host"] == m.source else "destination"
+                if side == "source" and answer.get("blackout_is_at_least"):
+                    continue
                 self.hold(
                     44,
                     ms > 0.8 * stood - 1000 * MOMENT_S,
