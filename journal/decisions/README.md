@@ -68,6 +68,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
+- [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 
 ## The fleet

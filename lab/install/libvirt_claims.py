@@ -5,6 +5,9 @@ import json
 from .claims import assert_guest_is_well
 
 SCREEN = "/var/log/libvirt/qemu/demo.screen"
+QEMU = "/usr/bin/qemu-system-x86_64"
+MOVE = "virsh migrate demo qemu+ssh://{}/system --live --persistent --undefinesource"
+QUICKLY = "--timeout 1 --timeout-suspend"
 
 
 def both_moves_ran_on_pageferry(a, b):
@@ -25,7 +28,8 @@ def the_profile_of_a_domain_has_the_rules_and_compiles(a, b):
     # Loading it would need a kernel with AppArmor, and change that for the whole machine.
     a.run("apt-get install -y --no-install-recommends apparmor")
     profile = "/etc/apparmor.d/libvirt/TEMPLATE.qemu"
-    assert "/run/pageferry/vmm.sock" in a.run(f"apparmor_parser --preprocess {profile}")
+    rules = a.run(f"apparmor_parser --preprocess {profile}")
+    assert "/run/pageferry/vmm.sock" in rules and f"{QEMU}.distrib rmix" in rules
     a.run(f"apparmor_parser --skip-kernel-load --skip-cache {profile}")
 
 
@@ -35,6 +39,41 @@ def libvirt_is_told_of_another_qemu(a, b):
     b.run("ln -s /usr/bin/qemu-system-x86_64 /etc/pageferry/qemu")
     b.wait_for(f'[ "$({changed})" != "{before}" ]')
     b.run("rm /etc/pageferry/qemu")
+
+
+def last_mover(host):
+    return json.loads(host.run("pageferry --json status demo"))["mover"]
+
+
+def upgrades_under_a_running_domain_leave_the_hosts_adopted(a, b):
+    for host in (a, b):
+        changed = "stat -c %z /usr/bin/pageferry-qemu"
+        before = host.run(changed)
+        host.run("dpkg -i /srv/qemu-system-x86_*.deb")
+        host.wait_for(f'[ "$({changed})" != "{before}" ]')
+        host.run("dpkg -i /tmp/debs/pageferry-libvirt_*.deb")
+        assert "nothing to do" in host.run("pageferry adopt")
+        assert "adopted: each domain" in host.attempt("pageferry check").stdout
+    a.run(f"{MOVE.format('host-b')} {QUICKLY}")
+    assert last_mover(a) == "MOVER_PAGEFERRY"
+
+
+def a_domain_leaves_and_returns_by_qemus_own_move_but_in_the_clear_only_if_allowed(a, b):
+    a.run("pageferry adopt --undo")
+    assert "adopt" not in a.run("cat /etc/libvirt/qemu.conf /etc/pageferry/agent.toml")
+    assert "allow-cleartext-fallback" in b.attempt(f"{MOVE.format('host-a')} {QUICKLY}").stdout
+    b.run(f"touch /etc/pageferry/allow-cleartext-fallback; {MOVE.format('host-a')} {QUICKLY}")
+    assert "not attached" in a.run("pageferry list --vms")
+    a.run(f"pageferry adopt; {MOVE.format('host-b')} {QUICKLY}")
+    b.run(f"rm /etc/pageferry/allow-cleartext-fallback; {MOVE.format('host-a')} {QUICKLY}")
+    assert last_mover(b) == "MOVER_PAGEFERRY"
+
+
+def purging_under_a_running_domain_leaves_it_and_qemu(a, b):
+    a.run("apt-get purge -y pageferry")
+    assert a.run("virsh domstate demo") == "running"
+    assert not a.run(f"dpkg --verify qemu-system-x86 | grep /usr/bin || dpkg-divert --list {QEMU}")
+    a.run("virsh destroy demo; virsh start demo")
 
 
 def removing_the_package_leaves_libvirts_profile_as_it_was(a, b):
@@ -48,5 +87,8 @@ CLAIMS = [
     qemu_is_not_root_and_the_agent_cannot_command_libvirt,
     the_profile_of_a_domain_has_the_rules_and_compiles,
     libvirt_is_told_of_another_qemu,
+    upgrades_under_a_running_domain_leave_the_hosts_adopted,
+    a_domain_leaves_and_returns_by_qemus_own_move_but_in_the_clear_only_if_allowed,
+    purging_under_a_running_domain_leaves_it_and_qemu,
     removing_the_package_leaves_libvirts_profile_as_it_was,
 ]

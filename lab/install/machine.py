@@ -33,19 +33,20 @@ def _mirrors():
     return sorted({line for line in lines if "backports" not in line})
 
 
-def bootstrap(root, packages):
+def bootstrap(root, packages, also=()):
     """Makes a root. Its host will have no way out, so what apt needs is put in its cache."""
     hosts = "".join(f"{address} {name}\n" for name, address in ADDRESSES.items())
     hooks = [
         f'mkdir "$1/tmp/debs" && cp "{packages}"/*.deb "$1/tmp/debs"',
         f"chroot \"$1\" sh -c 'apt-get install -y -d --no-install-recommends {LATER}'",
+        'cp "$1"/var/cache/apt/archives/qemu-system-x86_*.deb "$1/srv"',
         'mv "$1/tmp/debs" "$1/srv"',
         f'echo "127.0.0.1 localhost\n{hosts}" >"$1/etc/hosts"',
         'chroot "$1" ssh-keygen -q -N "" -f /root/.ssh/id_rsa',
         'cp "$1/root/.ssh/id_rsa.pub" "$1/root/.ssh/authorized_keys"',
         'echo "StrictHostKeyChecking accept-new" >"$1/root/.ssh/config"',
     ]
-    command = ["mmdebstrap", "--quiet", "--variant=minbase", f"--include={BASE}"]
+    command = ["mmdebstrap", "--quiet", "--variant=minbase", f"--include={','.join([BASE, *also])}"]
     command += ["--skip=cleanup/apt", *(f"--customize-hook={hook}" for hook in hooks)]
     made = subprocess.run([*command, "bookworm", root, *_mirrors()], capture_output=True, text=True)
     if made.returncode != 0:

@@ -3,6 +3,11 @@ find_package(nlohmann_json REQUIRED)
 
 pageferry_library(cli
   SOURCES
+    adopt/command.cc
+    adopt/cores.cc
+    adopt/edits.cc
+    adopt/qemus_path.cc
+    adopt/steps.cc
     certs_commands.cc
     check_command.cc
     client.cc

@@ -46,6 +46,7 @@ struct Options {
 
   std::filesystem::path config = "/etc/pageferry/agent.toml";
   bool insecure_no_tls = false;
+  bool undo = false;
 
   std::filesystem::path dir;
   std::vector<std::string> also;
@@ -70,6 +71,7 @@ Exit take_over(const Options& options);
 Exit take_back(const Options& options);
 Exit retry(const Options& options);
 Exit check(const Options& options);
+Exit adopt(const Options& options);
 Exit certs_ca(const Options& options);
 Exit certs_host(const Options& options);
 Exit certs_operator(const Options& options);

@@ -22,6 +22,16 @@ std::string value_of(const char* name) {
   return value != nullptr ? value : "";
 }
 
+// Where execvp() would find it.
+std::filesystem::path find_program(const std::string& name) {
+  std::istringstream folders(name.contains('/') ? "" : value_of("PATH"));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    std::filesystem::path file = std::filesystem::path(folder) / name;
+    if (::access(file.c_str(), X_OK) == 0) return file;
+  }
+  return name;
+}
+
 }  // namespace
 
 Result<> exec_qemu(std::vector<std::string> command, std::string name, bool incoming,
@@ -29,6 +39,8 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
   PF_TRY(validate_vm_name(name));
   PF_TRY(check_command(command));
   PF_TRY(check_adapter(adapter));
+  // The adapter has to be preloaded into QEMU itself.
+  if (is_emulator(find_program(command[0]))) command[0] = hosts_qemu();
   std::vector<Fd> memory_files = PF_TRY(lock_memory_files(command));
 
   bool start_paused = std::ranges::count(command, "-S") > 0;
@@ -60,11 +72,18 @@ Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::pa
   return exec(std::move(command));
 }
 
-std::filesystem::path hosts_qemu() {
-  if (const char* chosen = std::getenv("PAGEFERRY_QEMU")) return chosen;
+bool is_emulator(const std::filesystem::path& program) {
   std::error_code missing;
-  std::filesystem::path linked = std::filesystem::canonical(kHostsChoice, missing);
-  return missing ? "/usr/bin/qemu-system-x86_64" : linked;
+  return std::filesystem::canonical(program, missing).filename() ==
+         std::filesystem::path(kEmulator).filename();
+}
+
+std::filesystem::path hosts_qemu() {
+  std::error_code missing;
+  std::filesystem::path chosen = std::filesystem::canonical(kHostsChoice, missing);
+  if (missing) chosen = kUsualQemu;
+  if (const char* named = std::getenv("PAGEFERRY_QEMU")) chosen = named;
+  return is_emulator(chosen) && ::access(kMovedQemu, F_OK) == 0 ? kMovedQemu : chosen;
 }
 
 std::filesystem::path own_adapter() {
@@ -111,12 +130,13 @@ std::string take_preload_variable(const char* variable) {
   return orders;
 }
 
-Result<> exec(std::vector<std::string> command) {
+Result<> exec(std::vector<std::string> command, const char* program) {
   std::vector<char*> words;
   for (std::string& word : command) words.push_back(word.data());
   words.push_back(nullptr);
-  ::execvp(words[0], words.data());
-  return fail_errno("running {}", command[0]);
+  if (program == nullptr) program = words[0];
+  ::execvp(program, words.data());
+  return fail_errno("running {}", program);
 }
 
 }  // namespace pageferry::qemu

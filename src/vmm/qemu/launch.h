@@ -35,6 +35,13 @@ inline constexpr const char* kTrialVariable = "PAGEFERRY_QEMU_TRIAL";
 // Replaces this process with such a trial. It returns only on failure.
 Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::path& adapter);
 
+// On an adopted host, QEMU's usual path is a link to our emulator, and QEMU has moved aside.
+inline constexpr const char* kUsualQemu = "/usr/bin/qemu-system-x86_64";
+inline constexpr const char* kMovedQemu = "/usr/bin/qemu-system-x86_64.distrib";
+inline constexpr const char* kEmulator = "/usr/bin/pageferry-qemu";
+// Whether that path leads to a pageferry-qemu.
+bool is_emulator(const std::filesystem::path& program);
+
 // The QEMU that libvirt's domains get on this host.
 inline constexpr const char* kHostsChoice = "/etc/pageferry/qemu";
 std::filesystem::path hosts_qemu();
@@ -56,6 +63,7 @@ Result<> check_adapter(const std::filesystem::path& adapter);
 void preload(const std::filesystem::path& adapter, const char* variable, const std::string& orders);
 // Returns what preload() has set the variable to, if anything, and undoes it.
 std::string take_preload_variable(const char* variable);
-Result<> exec(std::vector<std::string> command);
+// `program` is for where it is not the first word.
+Result<> exec(std::vector<std::string> command, const char* program = nullptr);
 
 }  // namespace pageferry::qemu

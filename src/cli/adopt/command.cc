@@ -1,0 +1,200 @@
+// `pageferry adopt`. It reads the host, lists the steps that are left, and takes them.
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "agent/config/config.h"
+#include "cli/adopt/cores.h"
+#include "cli/adopt/edits.h"
+#include "cli/adopt/qemus_path.h"
+#include "cli/commands.h"
+#include "cli/display.h"
+#include "cli/host_checks.h"
+#include "cli/text.h"
+#include "daemon/config_reader.h"
+#include "os/memfd.h"
+
+namespace pageferry::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using enum Error::Kind;
+
+constexpr const char* kCleartext = "/etc/pageferry/allow-cleartext-fallback";
+
+struct Plan {
+  Steps steps;
+  std::vector<std::string> notes;
+
+  void add(const Steps& more) { steps.insert(steps.end(), more.begin(), more.end()); }
+};
+
+template <typename T>
+Result<T> about(const fs::path& file, Result<T> result) {
+  if (result) return result;
+  return fail(result.error().kind, "{}: {}", file.native(), result.error().message);
+}
+
+std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+    if (entry.path().extension() == extension) files.push_back(entry);
+  }
+  return files;
+}
+
+// Replaces a daemon's file, and restarts the daemon. A note in /run keeps the restart due until
+// it has happened, so that a second run makes up for an interrupted one.
+Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::string_view what,
+                        const std::string& unit) {
+  fs::path due = fmt::format("/run/pageferry-adopt.{}", unit);
+  bool has_systemd = ::access("/run/systemd/system", F_OK) == 0;
+  Steps steps;
+  if (text != PF_TRY(read_text(file))) {
+    steps.emplace_back(fmt::format("edit {}: {}", file.native(), what), [=]() -> Result<> {
+      if (has_systemd && !std::ofstream(due)) return fail_errno("making {}", due.native());
+      return replace_text(file, text);
+    });
+  }
+  if (has_systemd && (!steps.empty() || ::access(due.c_str(), F_OK) == 0)) {
+    steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=]() -> Result<> {
+      PF_TRY(output_of("systemctl try-restart " + unit));
+      return remove_file(due);
+    });
+  }
+  return steps;
+}
+
+Result<Config> config_of(std::string_view text) {
+  Fd file = PF_TRY(create_memfd("agent.toml", std::as_bytes(std::span(text))));
+  return load_config(fmt::format("/proc/self/fd/{}", file.get()));
+}
+
+Result<Cores> cores_in(const fs::path& file, Result<Cores> (*parse)(std::string_view)) {
+  return about(file, parse(PF_TRY(read_text(file))));
+}
+
+// The value that threads.cpus should get, or "" if it is right as it is.
+Result<std::string> choose_cores(const Config& config) {
+  Cores dedicated;
+  for (const char* folder :
+       {"/etc/nova", "/etc/nova/nova.conf.d", "/etc/nova/nova-compute.conf.d"}) {
+    for (const fs::path& file : files_in(folder, ".conf"))
+      dedicated.merge(PF_TRY(cores_in(file, dedicated_by_nova)));
+  }
+  auto is_dedicated = [&](unsigned core) { return dedicated.contains(core); };
+  if (std::ranges::any_of(config.threads.cpus, is_dedicated)) {
+    return fail(kRefused, "threads.cpus has some of cores {}, which Nova dedicates to VMs",
+                format_cores(dedicated));
+  }
+  // An operator may have isolated cores for the agent itself.
+  if (!config.threads.cpus.empty()) return "";
+  dedicated.merge(PF_TRY(cores_in("/sys/devices/system/cpu/isolated", parse_cores)));
+  Cores others = PF_TRY(cores_in("/sys/devices/system/cpu/online", parse_cores));
+  if (std::erase_if(others, is_dedicated) == 0) return "";
+  if (others.empty())
+    return fail(kRefused, "all cores are dedicated to VMs. Leave some for the host and the agent");
+  return format_cores(others);
+}
+
+Result<Steps> plan_agents_file(const fs::path& file, const std::string& user) {
+  PF_TRY(load_config(file));
+  std::optional<uid_t> id = find_user(user);
+  if (!id) return fail(kInvalid, "libvirt runs QEMU as {}, but there is no such user", user);
+  // Our earlier edits are made afresh, since Nova's cores may have changed.
+  std::string text = without_edits(PF_TRY(read_text(file)));
+  Config theirs = PF_TRY(config_of(text));
+  std::vector<std::string> changes;
+  if (*id != 0 && std::ranges::count(theirs.local.vmm_users, *id) == 0) {
+    text = PF_TRY(about(file, with_vmm_user(text, user)));
+    changes.push_back(fmt::format("let {} attach", user));
+  }
+  if (std::string cores = PF_TRY(choose_cores(theirs)); !cores.empty()) {
+    text = PF_TRY(about(file, with_cpus(text, cores)));
+    changes.push_back("keep the agent on cores " + cores);
+  }
+  if (changes.empty()) changes.emplace_back("take out what is no longer needed");
+  return plan_edit(file, text, fmt::format("{}", fmt::join(changes, ", and ")), "pageferry-agent");
+}
+
+// The path comes last, so that no domain starts on pageferry before it can attach.
+Result<Plan> plan_adopting(const Options& options) {
+  Steps path = PF_TRY(plan_taking_qemus_path());
+  std::string conf = PF_TRY(read_text(kQemuConf));
+  std::string user = PF_TRY(about(kQemuConf, read_qemu_conf(conf))).user;
+  conf = PF_TRY(about(kQemuConf, with_userfaultfd(conf)));
+  Plan plan;
+  plan.add(PF_TRY(plan_agents_file(options.config, user)));
+  plan.add(PF_TRY(plan_edit(kQemuConf, conf, "let QEMU open /dev/userfaultfd", "libvirtd")));
+  plan.add(path);
+  plan.notes.emplace_back("A running domain comes onto pageferry when it next starts or arrives.");
+  if (::access(kCleartext, F_OK) != 0) {
+    plan.notes.push_back(fmt::format(
+        "From then on, its move to a host that is not adopted needs libvirt's TLS, or {}.",
+        kCleartext));
+  }
+  return plan;
+}
+
+bool a_domain_runs_on_pageferry(const Options& options) {
+  fs::path run_dir = load_config(options.config).value_or(Config()).libvirt.run_dir;
+  return std::ranges::any_of(files_in(run_dir, ".pid"), [](const fs::path& file) {
+    pid_t qemu = 0;
+    std::ifstream(file) >> qemu;
+    return read_text(fmt::format("/proc/{}/maps", qemu)).value_or("").contains("libpageferry-qemu");
+  });
+}
+
+// The path comes first, and whatever state the files are in.
+Result<Plan> plan_undoing(const Options& options) {
+  Plan plan{PF_TRY(plan_returning_qemus_path())};
+  if (a_domain_runs_on_pageferry(options)) {
+    plan.notes.emplace_back(
+        "Domains still run on pageferry, so the settings that they need stay. Run this again when "
+        "they have stopped or left.");
+    return plan;
+  }
+  for (auto [file, unit] :
+       {std::pair(options.config.c_str(), "pageferry-agent"), std::pair(kQemuConf, "libvirtd")}) {
+    if (Result<std::string> text = read_text(file))
+      plan.add(PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit)));
+  }
+  return plan;
+}
+
+std::string describe(const Plan& plan, const Options& options) {
+  std::vector<std::string> steps;
+  for (const Step& step : plan.steps) steps.push_back(step.what);
+  if (options.json) return json_line({{"steps", steps}, {"notes", plan.notes}});
+  std::string text = steps.empty()
+                         ? "There is nothing to do.\n"
+                         : fmt::format("This {}:\n  {}\n", options.dry_run ? "would" : "will",
+                                       fmt::join(steps, "\n  "));
+  for (const std::string& note : plan.notes) text += note + "\n";
+  return text;
+}
+
+}  // namespace
+
+Exit adopt(const Options& options) {
+  Fd lock = options.dry_run ? Fd() : PF_TRY(lock_packages());
+  Plan plan = PF_TRY(options.undo ? plan_undoing(options) : plan_adopting(options));
+  print(describe(plan, options));
+  if (options.dry_run) return ExitCode::kOk;
+  for (const Step& step : plan.steps) {
+    if (Result<> taken = step.take(); !taken) {
+      return give_up(ExitCode::kError, "could not {}: {}. Mend that, and run this again", step.what,
+                     taken.error().message);
+    }
+  }
+  if (!options.json)
+    print(options.undo ? "This host is not adopted.\n" : "This host is adopted.\n");
+  return ExitCode::kOk;
+}
+
+}  // namespace pageferry::cli

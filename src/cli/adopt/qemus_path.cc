@@ -1,0 +1,99 @@
+#include "cli/adopt/qemus_path.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "vmm/qemu/launch.h"
+
+namespace pageferry::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using enum Error::Kind;
+using qemu::kEmulator, qemu::kHostsChoice, qemu::kMovedQemu, qemu::kUsualQemu;
+
+bool is_there(const char* file) { return ::access(file, F_OK) == 0; }
+
+// Where dpkg puts QEMU's program.
+Result<std::string> dpkgs_place() {
+  return output_of(fmt::format("dpkg-divert --truename {}", kUsualQemu));
+}
+
+Step tell_dpkg(std::string what, std::string_view verb) {
+  std::string command = fmt::format("dpkg-divert --quiet --local --no-rename --divert {} --{} {}",
+                                    kMovedQemu, verb, kUsualQemu);
+  return {std::move(what), [command]() -> Result<> {
+            PF_TRY(output_of(command));
+            return {};
+          }};
+}
+
+}  // namespace
+
+Result<Fd> lock_packages() {
+  if (std::getenv("DPKG_MAINTSCRIPT_PACKAGE") != nullptr) return Fd();
+  constexpr const char* kLock = "/var/lib/dpkg/lock-frontend";
+  Fd file(::open(kLock, O_RDWR | O_CREAT | O_CLOEXEC, 0640));
+  if (!file) return fail_errno("opening {}, which takes root", kLock);
+  if (::lockf(file.get(), F_TLOCK, 0) != 0)
+    return fail(kRefused, "apt or dpkg is at work; try again when it has finished");
+  return file;
+}
+
+Result<Steps> plan_taking_qemus_path() {
+  if (!is_there(kEmulator)) return fail(kRefused, "install the package pageferry-libvirt first");
+  std::string place = PF_TRY(dpkgs_place());
+  bool is_diverted = place == kMovedQemu, is_ours = qemu::is_emulator(kUsualQemu);
+  if (!is_diverted && place != kUsualQemu)
+    return fail(kRefused, "dpkg-divert has already sent {} to {}", kUsualQemu, place);
+  const char* real = is_diverted || is_ours ? kMovedQemu : kUsualQemu;
+  if (!is_there(real)) return fail(kRefused, "{} is missing; reinstall qemu-system-x86", real);
+  if (std::error_code ignored;
+      !is_ours && is_there(kHostsChoice) && !fs::equivalent(kHostsChoice, real, ignored)) {
+    return fail(kRefused,
+                "{} links to another QEMU, which all domains would then get. Remove it, and link "
+                "it again afterwards if you want that",
+                kHostsChoice);
+  }
+
+  Steps steps;
+  if (!is_ours && !is_diverted) {
+    steps.emplace_back(fmt::format("keep QEMU as {}", kMovedQemu),
+                       [] { return replace_by_hard_link(kMovedQemu, kUsualQemu); });
+  }
+  if (!is_ours) {
+    steps.emplace_back(fmt::format("link {} to {}", kUsualQemu, kEmulator), [] {
+      return replace_by_symlink(kUsualQemu, fs::path(kEmulator).filename());
+    });
+  }
+  if (!is_diverted)
+    steps.push_back(tell_dpkg(fmt::format("have dpkg upgrade QEMU at {}", kMovedQemu), "add"));
+  return steps;
+}
+
+Result<Steps> plan_returning_qemus_path() {
+  bool is_diverted = PF_TRY(dpkgs_place()) == kMovedQemu, is_ours = qemu::is_emulator(kUsualQemu);
+  Steps steps;
+  if (is_diverted)
+    steps.push_back(tell_dpkg(fmt::format("have dpkg upgrade QEMU at {}", kUsualQemu), "remove"));
+  if (is_there(kMovedQemu) && (is_ours || is_diverted)) {
+    steps.emplace_back(fmt::format("put QEMU back at {}", kUsualQemu),
+                       [] { return replace_by_hard_link(kUsualQemu, kMovedQemu); });
+  } else if (is_ours) {
+    steps.emplace_back(fmt::format("remove {}, which has no QEMU behind it", kUsualQemu),
+                       [] { return remove_file(kUsualQemu); });
+  }
+  auto remove = [&](const fs::path& file) {
+    if (std::error_code ignored; fs::exists(fs::symlink_status(file, ignored)))
+      steps.emplace_back("remove " + file.native(), [file] { return remove_file(file); });
+  };
+  if (std::error_code ignored; fs::read_symlink(kHostsChoice, ignored) == kMovedQemu)
+    remove(kHostsChoice);
+  remove(kMovedQemu);
+  remove(draft_for(kUsualQemu));
+  return steps;
+}
+
+}  // namespace pageferry::cli

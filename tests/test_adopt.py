@@ -1,0 +1,363 @@
+"""`pageferry adopt`, on a host whose /usr/bin, /etc, /run and packages are its own."""
+
+import itertools
+import json
+import shlex
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+import shims
+from rig import wait_until
+from rig.process import Process
+
+PACKAGING = Path(__file__).parents[1] / "packaging"
+QEMU, EMULATOR = "/usr/bin/qemu-system-x86_64", "/usr/bin/pageferry-qemu"
+AGENT_TOML, QEMU_CONF = "/etc/pageferry/agent.toml", "/etc/libvirt/qemu.conf"
+NOVA_CONF = "/etc/nova/nova.conf"
+AS_NOBODY = 'user = "nobody"\n'
+DEFAULT_DEVICES = ["/dev/" + name for name in "null full zero random urandom ptmx kvm".split()]
+
+ENTER = """
+for folder in usr/bin etc; do
+  mount -t overlay -o "lowerdir=/$folder,upperdir=$0/$folder,workdir=$0/work/$folder" none /$folder
+done
+for folder in run var/lib/dpkg var/log sys/devices/system/cpu; do
+  mount --bind "$0/$folder" /$folder
+done
+exec "$@"
+"""
+
+
+class OwnHost:
+    """It has a real dpkg, a systemctl that only takes notes, and a QEMU that says its version."""
+
+    def __init__(self, rig, name="host", real_qemu=False):
+        self.rig, self.root = rig, rig.directory / name
+        folders = "usr/bin etc work/usr/bin work/etc run/systemd/system var/lib/dpkg/updates"
+        for folder in f"{folders} var/log sys/devices/system/cpu".split():
+            (self.root / folder).mkdir(parents=True)
+        self.wrapper = ["unshare", "--mount", "sh", "-ec", ENTER, self.root]
+        self.run("rm -rf /etc/nova /etc/libvirt /etc/pageferry /etc/dpkg/dpkg.cfg.d")
+        self.run("mkdir /etc/nova /etc/libvirt /etc/pageferry")
+        self.write("/sys/devices/system/cpu/online", "0-15\n")
+        self.write("/sys/devices/system/cpu/isolated", "\n")
+        self.write("/usr/bin/systemctl", '#!/bin/sh\necho "$*" >>/run/restarts\n', 0o755)
+        self.write("/run/restarts", "")
+        self.write(QEMU_CONF, AS_NOBODY, 0o600)
+        self.write(AGENT_TOML, sample_config())
+        self.version = 0
+        if not real_qemu:
+            self.upgrade_qemu()
+        self.install_pageferry("1")
+
+    def attempt(self, script):
+        path = f"PATH={self.rig.programs}:/usr/sbin:/usr/bin"
+        command = [*self.wrapper, "env", path, "sh", "-ec", script]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    def run(self, script):
+        done = self.attempt(script)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def write(self, path, text, mode=0o644):
+        (file := self.root / path[1:]).write_bytes(text.encode())
+        file.chmod(mode)
+
+    def read(self, path):
+        return (self.root / path[1:]).read_bytes().decode()
+
+    def install(self, name, version, files):
+        tree = self.root / f"{name}-{version}"
+        control = f"Package: {name}\nVersion: {version}\nArchitecture: all\n"
+        files["DEBIAN/control"] = f"{control}Maintainer: none\nDescription: none\n".encode()
+        for path, contents in files.items():
+            (tree / path).parent.mkdir(parents=True, exist_ok=True)
+            (tree / path).write_bytes(contents)
+            (tree / path).chmod(0o755)
+        self.run(f"dpkg-deb -Znone -b {tree} {tree}.deb; dpkg -i {tree}.deb; rm -r {tree}*")
+
+    def upgrade_qemu(self):
+        self.version += 1
+        program = f'#!/bin/sh\necho {self.version} "$@"\n'.encode()
+        self.install("qemu-system-x86", self.version, {QEMU[1:]: program})
+
+    def install_pageferry(self, version):
+        files = {
+            "usr/bin/pageferry-qemu": (self.rig.programs / "pageferry-qemu").read_bytes(),
+            "DEBIAN/prerm": (PACKAGING / "debian/pageferry-libvirt.prerm").read_bytes(),
+        }
+        self.install("pageferry-libvirt", version, files)
+
+    def assert_qemu_works(self):
+        assert self.run(f"{QEMU} -version") == f"{self.version} -version\n"
+
+    def is_adopted(self):
+        return self.run(f"readlink -f {QEMU}") == "/usr/bin/pageferry-qemu\n"
+
+    def state(self):
+        """All that adopting may change."""
+        files = "/usr/bin/qemu-system-x86_64* /etc/libvirt/* /etc/pageferry/*"
+        listing = self.run(f"stat -c '%N %a %U' {files}; dpkg-divert --list")
+        listing += "".join(map(str, self.root.glob("usr/bin/.pageferry*")))
+        return listing, self.read(AGENT_TOML), self.read(QEMU_CONF)
+
+
+def sample_config():
+    """The packaged one, but for a user whom this machine need not have."""
+    return (PACKAGING / "config/agent.toml").read_text().replace('"pageferry-vm"', '"daemon"')
+
+
+@pytest.fixture
+def host(rig):
+    return OwnHost(rig)
+
+
+def test_it_says_what_it_will_do_can_be_run_twice_and_be_undone(host):
+    before = host.state()
+    steps = json.loads(host.run("pageferry --json adopt --dry-run"))["steps"]
+    assert host.state() == before and not host.read("/run/restarts")
+
+    said = host.run("pageferry adopt")
+    assert len(steps) == 7 and all(step in said for step in steps)
+    assert host.is_adopted()
+    host.assert_qemu_works()
+    assert tomllib.loads(host.read(AGENT_TOML))["local"]["vmm_users"] == ["nobody", "daemon"]
+    devices = tomllib.loads(host.read(QEMU_CONF))["cgroup_device_acl"]
+    assert devices == [*DEFAULT_DEVICES, "/dev/userfaultfd"]
+    assert host.run("ls /etc/pageferry") == "agent.toml\n", "clear text must not be allowed"
+
+    adopted = host.state()
+    assert "nothing to do" in host.run("pageferry adopt")
+    assert host.state() == adopted
+    assert host.read("/run/restarts") == "try-restart pageferry-agent\ntry-restart libvirtd\n"
+
+    host.run("pageferry adopt --undo")
+    assert host.state() == before
+    assert "nothing to do" in host.run("pageferry adopt --undo")
+
+
+def test_upgrades_keep_the_host_adopted(host):
+    host.run("pageferry adopt")
+    host.upgrade_qemu()
+    host.install_pageferry("2")
+    assert host.is_adopted()
+    host.assert_qemu_works()
+    host.run("pageferry adopt --undo")
+    host.assert_qemu_works()
+
+
+@pytest.mark.parametrize("how", ["remove", "purge", "go back", "with a broken configuration"])
+def test_qemu_outlives_the_package(host, how):
+    before = host.state()
+    host.run("pageferry adopt")
+    host.upgrade_qemu()
+    if how == "go back":
+        host.install_pageferry("0.1.0+1010")
+    elif how == "with a broken configuration":
+        host.write(AGENT_TOML, "[")
+        host.write("/usr/bin/systemctl", "#!/bin/sh\nexit 1\n", 0o755)
+        host.run("dpkg --purge pageferry-libvirt")
+    else:
+        host.run(f"dpkg --{how} pageferry-libvirt")
+    assert not host.is_adopted() and host.state()[0] == before[0]
+    host.upgrade_qemu()
+    host.assert_qemu_works()
+
+
+@pytest.mark.parametrize("then", ["", "--undo"], ids=["adopt", "undo"])
+@pytest.mark.parametrize("first", ["", "--undo"], ids=["adopting", "undoing"])
+def test_qemu_works_wherever_it_is_killed_and_through_an_upgrade_then(rig, host, first, then):
+    ends = {"--undo": host.state()}
+    host.run("pageferry adopt")
+    ends[""] = host.state()
+    for step in itertools.count():
+        host.run("pageferry adopt" if first else "pageferry adopt --undo")
+        host.write("/run/restarts", "")
+        killer = shlex.join(shims.preloading(rig, "kill_at_change.c", KILL_AT=step))
+        if host.attempt(f"{killer} pageferry adopt {first}").returncode == 0:
+            break
+        for _ in "before", "after":
+            host.assert_qemu_works()
+            assert host.run(f"{EMULATOR} -version") == f"{host.version} -version\n"
+            host.upgrade_qemu()
+        host.run(f"pageferry adopt {then}")
+        host.assert_qemu_works()
+        assert host.state() == ends[then], step
+        if first == then:
+            assert {"pageferry-agent", "libvirtd"} < set(host.read("/run/restarts").split()), step
+    assert step >= 10
+
+
+def test_it_takes_over_from_the_same_done_by_hand(host):
+    host.write(AGENT_TOML, 'local.vmm_users = ["nobody"]\n')
+    host.write(QEMU_CONF, AS_NOBODY + "cgroup_device_acl = ['/dev/userfaultfd']\n")
+    before = host.state()
+    host.run(f"dpkg-divert --local --rename --divert {QEMU}.distrib --add {QEMU}")
+    host.run(f"ln -s {QEMU}.distrib /etc/pageferry/qemu; ln -s pageferry-qemu {QEMU}")
+    assert "nothing to do" in host.run("pageferry adopt")
+    host.run("pageferry adopt --undo")
+    assert host.state() == before
+
+
+AGENT_TOMLS = {
+    "empty": "",
+    "no last newline": "[local]",
+    "odd spacing": "\t[ local ]  # [x]\n  vmm_users\t=[ 'daemon' , ]# é [\n[threads]\nhashing=2",
+    "over lines": '[local]\nvmm_users = [ # who\n  "daemon", # ]\n]\n[threads]\ncpus = "" # any\n',
+    "an empty list": '#vmm_users = ["nobody"]\n[local]\n"vmm_users" = []\n',
+    "dotted": 'local.api_users = ["daemon"]\nthreads.hashing = 2\n',
+    "inline": 'local = { api_users = ["daemon"], vmm_users = ["daemon"] }\n',
+    "a byte order mark": "\ufefflocal.vmm_users = []\n",
+    "text like settings": "[launcher]\ncommand = ['''\n[local]\nvmm_users = []\n''']\n",
+}
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"], ids=["LF", "CRLF"])
+def test_the_agents_file_is_edited_without_loss(host, newline):
+    host.write(NOVA_CONF, "[compute]\ncpu_dedicated_set = 4-15\n")
+    for name, text in AGENT_TOMLS.items():
+        host.write(AGENT_TOML, text := text.replace("\n", newline))
+        wanted = tomllib.loads(text.lstrip("\ufeff"))
+        wanted.setdefault("local", {}).setdefault("vmm_users", []).insert(0, "nobody")
+        wanted.setdefault("threads", {})["cpus"] = "0-3"
+        host.run("pageferry adopt")
+        edited = host.read(AGENT_TOML)
+        assert tomllib.loads(edited.lstrip("\ufeff")) == wanted, name
+        assert "\r" not in text or edited.count("\n") == edited.count("\r\n"), name
+        assert "nothing to do" in host.run("pageferry adopt"), name
+        host.run("pageferry adopt --undo")
+        assert host.read(AGENT_TOML) == text, name
+
+
+QEMU_CONFS = {
+    '#cgroup_device_acl = [\n#  "/dev/userfaultfd"\n#]\nuser="+65534"': DEFAULT_DEVICES,
+    "  cgroup_device_acl\t=[\n\t'/dev/a#]' ,\n\"/dev/b\"\n]  # it's ours\nuser = 'nobody'\n": [
+        "/dev/a#]",
+        "/dev/b",
+    ],
+    'user = "nobody" # "/dev/userfaultfd"\ncgroup_device_acl = [ ]\n': [],
+}
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"], ids=["LF", "CRLF"])
+def test_libvirts_file_is_edited_without_loss(host, newline):
+    for text, devices in QEMU_CONFS.items():
+        host.write(QEMU_CONF, text := text.replace("\n", newline), 0o600)
+        host.run("pageferry adopt")
+        edited = tomllib.loads(host.read(QEMU_CONF))
+        assert sorted(edited["cgroup_device_acl"]) == sorted([*devices, "/dev/userfaultfd"])
+        assert tomllib.loads(host.read(AGENT_TOML))["local"]["vmm_users"][0] in ("nobody", "65534")
+        assert host.run(f"stat -c %a {QEMU_CONF}") == "600\n"
+        host.run("pageferry adopt --undo")
+        assert host.read(QEMU_CONF) == text
+
+
+def test_undoing_keeps_later_changes_and_a_linked_file_stays_linked(host):
+    host.run(f"mv {AGENT_TOML} /etc/managed.toml; ln -s ../managed.toml {AGENT_TOML}")
+    host.run("pageferry adopt")
+    host.write("/etc/managed.toml", host.read(AGENT_TOML).replace('"daemon"]', '"daemon", "bin"]'))
+    host.run(f"pageferry adopt --undo; test -L {AGENT_TOML}")
+    assert host.read(AGENT_TOML) == sample_config().replace('"daemon"]', '"daemon", "bin"]')
+
+
+def test_undoing_leaves_what_a_running_domain_needs(rig, host):
+    host.run("pageferry adopt; mkdir -p /run/libvirt/qemu")
+    _, *files = host.state()
+    program = shutil.copy("/bin/sleep", rig.directory / "libpageferry-qemu.so")
+    domain = rig.adopt(Process([program, "300"], rig.directory / "domain.log"))
+    wait_until(lambda: "libpageferry" in Path(f"/proc/{domain.pid}/maps").read_text(), "its start")
+    host.write("/run/libvirt/qemu/db1.pid", str(domain.pid))
+    assert "still run on pageferry" in host.run("pageferry adopt --undo")
+    assert not host.is_adopted() and list(host.state()[1:]) == files
+    domain.kill()
+    host.run("pageferry adopt --undo")
+    assert host.read(QEMU_CONF) == AS_NOBODY
+
+
+def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
+    for nova, isolated, cores in [
+        ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),
+        ('[compute]\n#cpu_dedicated_set = 0-1\ncpu_dedicated_set="2-15"\n', "", "0-1"),
+        ("[DEFAULT]\nvcpu_pin_set: 2-3,\n  6-15\nhost = 4\n", "1", "0,4-5"),
+        ("[compute]\ncpu_dedicated_set =\ncpu_shared_set = 2-15\n", "", None),
+    ]:
+        host.write(NOVA_CONF, nova)
+        host.write("/sys/devices/system/cpu/isolated", isolated + "\n")
+        host.run("pageferry adopt")
+        assert tomllib.loads(host.read(AGENT_TOML))["threads"].get("cpus") == cores
+
+
+@pytest.mark.parametrize(
+    "setup, reason",
+    [
+        (f"echo 'cpu_dedicated_set = 0-15' >{NOVA_CONF}", "all cores are dedicated"),
+        (f"echo 'cpu_dedicated_set = 4..7' >{NOVA_CONF}", "nova.conf: '4..7'"),
+        (
+            f"echo 'vcpu_pin_set = 3' >{NOVA_CONF}; echo 'threads.cpus = \"2-3\"' >{AGENT_TOML}",
+            "Nova dedicates",
+        ),
+        (f"echo '[local' >{AGENT_TOML}", "agent.toml:1"),
+        (f"echo 'local = {{}}' >{AGENT_TOML}", "yourself"),
+        (f"echo 'cgroup_device_acl = [' >>{QEMU_CONF}", "qemu.conf: line 2"),
+        (f"echo 'user = \"no-such\"' >{QEMU_CONF}", "no such user"),
+        ("ln -s /bin/true /etc/pageferry/qemu", "another QEMU"),
+        (f"dpkg-divert --local --no-rename --divert {QEMU}.real --add {QEMU}", "already sent"),
+        ("dpkg --remove pageferry-libvirt", "install the package"),
+    ],
+)
+def test_a_refusal_changes_nothing(host, setup, reason):
+    host.run(setup)
+    before = host.state()
+    done = host.attempt("pageferry adopt")
+    assert done.returncode in (2, 5) and reason in done.stderr
+    assert host.state() == before
+
+
+def test_it_does_not_work_beside_dpkg(host):
+    hold = "import fcntl, os; lock = open('/var/lib/dpkg/lock-frontend', 'w'); fcntl.lockf(lock, 2)"
+    done = host.attempt(f"python3 -c \"{hold}; os.system('pageferry adopt')\"")
+    assert "apt or dpkg is at work" in done.stderr and not host.is_adopted()
+
+
+def test_only_libvirts_domains_are_held_to_the_rule_against_clear_text(host):
+    """Pageferry cannot put itself into any of these."""
+    host.run("pageferry adopt")
+    by_hand = "-name guest=a -uuid 11111111-2222-3333-4444-555555555555"
+    assert host.run(f"{QEMU} {by_hand}") == f"1 {by_hand}\n"
+    for command in f"{QEMU} {by_hand} -chardev pty,id=charmonitor", f"{EMULATOR} {by_hand}":
+        assert "allow-cleartext-fallback" in host.attempt(command).stderr
+
+
+@pytest.mark.heavy
+def test_check_and_run_find_the_real_qemu(rig, a):
+    host = OwnHost(rig, real_qemu=True)
+
+    def findings():
+        command = shlex.join(map(str, a.cli_command("check", "--json", "--config", a.config_file)))
+        return {
+            check["name"]: check for check in json.loads(host.attempt(command).stdout)["checks"]
+        }
+
+    assert findings()["adoption"]["level"] == "warning"
+    host.run("pageferry adopt")
+    found = findings()
+    assert found["adoption"]["level"] == "ok"
+    assert f"{QEMU}.distrib is QEMU " in found["QEMU"]["detail"]
+    # QEMU goes by the name that it is called by.
+    assert host.attempt("kvm -no-such-option").stderr.startswith("kvm: ")
+
+    machine = "-m 16M -nodefaults -display none -machine memory-backend=ram"
+    machine += " -object memory-backend-memfd,id=ram,size=16M,share=on"
+    run = a.cli_command("run", "--name", "db1", "--", Path(QEMU).name, *machine.split())
+    vm = rig.adopt(
+        Process(
+            [*host.wrapper, "env", f"PAGEFERRY_VMM_SOCKET={a.vmm_socket}", *run],
+            rig.directory / "vm.log",
+        )
+    )
+    wait_until(lambda: a.vms() or not vm.alive, "the VM to attach")
+    assert vm.alive and len(a.vms()) == 1
