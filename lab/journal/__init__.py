@@ -83,6 +83,8 @@ def broken_links(root: Path) -> Iterator[str]:
     """Links of Markdown pages that lead nowhere, and journal pages that other files name."""
     for file in _files(root):
         name = file.relative_to(root)
+        if file.suffix == ".patch":  # It names the files of another tree.
+            continue
         if file.suffix != ".md":
             named = re.findall(r"\bjournal/[a-z0-9/-]+\.md", file.read_text(errors="replace"))
             yield from (f"{name}: {page}" for page in named if not (root / page).exists())
