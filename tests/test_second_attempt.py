@@ -596,7 +596,10 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
             shutil.copytree(old, state)
         b.start()
         second.process.signal(signal.SIGCONT)
-        wait_until(lambda: any(known.phase for known in b.migrations()), "the VMM to attach")
+        # The noted ending of the later attempt has a phase too.
+        wait_until(
+            lambda: b.vms() and any(one.phase for one in b.migrations()), "the VMM to attach"
+        )
         assert "may be stale" in b.cli("take-over", move.id, "--source-is-powered-off").stderr
 
 

@@ -41,6 +41,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
+- [pure-ownership](pure-ownership.md): who may run a VM is decided by pure functions on evidence, which the simulator runs.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
 - [running-out](running-out.md): an agent that lacks descriptors, threads or memory waits, and loses no VM.
