@@ -124,9 +124,8 @@ enum {
    * nothing tells. Set it if every write goes through the attached mapping, as docs/vmm.md lists.
    * See journal/bugs/fleet/write-tracking-believed-unasked.md. */
   PAGEFERRY_TRACKED_WRITES = 1 << 3,
-  /* The VMM calls pageferry_will_run(). Otherwise a source counts as having run the VM again from
-   * the moment that its `resume` is called, and so does a destination that has a manager. That one
-   * also does once `resume` has succeeded.
+  /* The VMM calls pageferry_will_run(). Otherwise it counts as having run the VM from the moment
+   * that its `resume` is called. A destination also does once `resume` has succeeded.
    *
    * With it, a VM that was to stay can still move if `resume` hangs, waits or keeps failing here
    * and the VMM then dies. It gains no speed. It is off because a call that is left out can have a

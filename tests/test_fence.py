@@ -1,7 +1,10 @@
 """Every known way to run a VM twice, on hosts that share storage, and what has to run."""
 
+import contextlib
+import fcntl
 import os
 import shutil
+import struct
 import subprocess
 from types import SimpleNamespace
 
@@ -14,6 +17,7 @@ from staging import SMALL, Staged
 from support import assert_healthy, assert_runs_on
 from test_second_attempt import assert_another_vmm_takes_it, kill, kill_both, take_back
 from test_stale_copies import load_all_unheard, strand_at_the_destination, strand_at_the_source
+from wire import Stage
 
 pytestmark = pytest.mark.heavy
 ATTRIBUTE = "user.pageferry.fence"
@@ -241,7 +245,7 @@ def test_nor_does_troubled_storage_cost_more(rig, storage, a, b, trouble, since)
     moved(move.vm, b, a)
 
 
-@pytest.mark.parametrize("trouble", ["full", "read-only"])
+@pytest.mark.parametrize("trouble", ["full", "read-only", "without locks"])
 def test_storage_that_can_be_read_still_shows_a_later_run(rig, storage, a, b, trouble):
     switch = on_storage(rig, storage, b, trouble)
     with Staged(rig, a, b) as move:
@@ -261,6 +265,54 @@ def test_storage_that_hangs_is_waited_for(rig, storage, a, b):
         assert not happens(lambda: move.arriving.events("resumed"), 3)
         switch.unlink()
         move.assert_moves()
+
+
+def test_a_destination_whose_storage_hangs_does_not_hold_the_source_up(rig, storage, a, b):
+    switch = on_storage(rig, storage, b, "hanging")
+    with Staged(rig, a, b) as move:
+        move.reach("state")
+        switch.touch()
+        move.go_on()
+        assert not happens(lambda: move.arriving.events("loaded"), 1)
+        a.cli("cancel", move.id)
+        move.assert_stays("cancelled")
+        assert move.arriving.ending() == "discarded"
+
+
+@contextlib.contextmanager
+def locked(storage):
+    """As by a VMM whose storage has begun to hang, before it could start the VM."""
+    (path,) = storage.iterdir()
+    with open(path, "r+b") as file:
+        every_vms = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 1 << 62, 1 << 32, 0)
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, every_vms)
+        yield
+
+
+@pytest.mark.parametrize("copy", ["source", "destination"])
+def test_a_lock_that_passes_costs_only_time(rig, storage, a, b, copy):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        with locked(storage):
+            a.cli("cancel", move.id) if copy == "source" else move.go_on()
+            assert not happens(
+                lambda: move.leaving.events("resumed") + move.arriving.events("resumed"), 5
+            )
+        move.assert_stays("cancelled") if copy == "source" else move.assert_moves()
+
+
+@pytest.mark.parametrize("held_by", ["the storage", "a lock"])
+def test_a_destination_that_is_killed_at_the_fence_never_ran_the_vm(rig, storage, a, b, held_by):
+    switch = on_storage(rig, storage, b, "hanging")
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        with locked(storage) if held_by == "a lock" else contextlib.nullcontext():
+            if held_by == "the storage":
+                switch.touch()
+            move.relay.let_hear(source=Stage.HANDED_OVER, destination=Stage.LOST)
+            assert not happens(lambda: move.arriving.events("resumed"), 2)
+            end(move.arriving)
+        move.assert_stays("failed")
 
 
 def test_a_copy_of_the_storage_refuses_nothing(rig, storage, a, b):

@@ -12,7 +12,7 @@ from qemu.versions import QEMU
 from relay import Relay
 from released import taken_from
 from rig import RigError, wait_until
-from test_fence import ATTRIBUTE, end, why_no_fence
+from test_fence import ATTRIBUTE, end, locked, why_no_fence
 from test_libvirt import booted, held_at_the_offer, moved
 from wire import Stage
 
@@ -97,6 +97,31 @@ def test_a_vm_moves_running_and_paused_again_and_again(rig, a, b, qemu, fenced):
         vm, a, b = move_on(rig, a, b, qemu, fenced), b, a
     vm.await_counting()
     assert why_no_fence(a, "db1") == ""
+
+
+@pytest.mark.parametrize("then", ["it passes", "QEMU is killed"])
+def test_a_destination_that_waits_for_the_lock_loses_nothing(rig, a, b, monkeypatch, then):
+    (folder := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(folder))
+    with loaded(rig, a, b, QEMU, []) as (leaving, arriving, move, relay):
+        with locked(folder):
+            relay.release()
+            assert not happens(lambda: arriving.status() == "running", 3)
+            if then == "QEMU is killed":
+                end(arriving)
+        assert a.wait(move).outcome == ("completed" if then == "it passes" else "failed")
+        (arriving if then == "it passes" else leaving).await_counting()
+
+
+@pytest.mark.xfail(reason="only a start under today's library leaves a mark", strict=True)
+def test_no_copy_runs_after_a_boot_without_the_adapter(rig, a, b, disk):
+    with loaded(rig, a, b, QEMU, disk) as (leaving, _, move, _):
+        fresh = Counting(rig, rig.host("c"), QEMU, *disk, alone=True)
+        fresh.await_counting()
+        end(fresh)
+        before = leaving.count()
+        a.cli("cancel", move)
+        assert not happens(lambda: leaving.count() != before, 10)
 
 
 def test_the_directory_refuses_a_boot_while_the_vm_runs(rig, a, b, monkeypatch):

@@ -9,16 +9,20 @@
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
+#include <thread>
 
 #include "os/wait.h"
 
 namespace pageferry::fence {
 namespace {
 
+using Error::Kind::kPending;
 using Error::Kind::kRefused;
 using Kind = MarkFile::Kind;
 
 constexpr char kUsualDirectory[] = "/var/lib/pageferry-fence";
+// NFS frees the locks of a host that it has lost after 90 s.
+constexpr Duration kPatienceOfAFreshCopy = 120s;
 
 // Never 0, which stands for none.
 uint64_t digest_of(std::span<const std::byte> bytes) {
@@ -103,20 +107,23 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   forget_copy();
   copy_.digest = digest_of(state);
-  Result<> is_fresh = check_all();
-  unlock_unheld();
-  return is_fresh;
+  return look_at_all();
 }
 
 Result<> Fence::check() {
   ScopedLock lock(mutex_);
-  if (state_ != State::kStopped) return {};
-  Result<> is_fresh = check_all();
-  unlock_unheld();
-  return is_fresh;
+  return state_ == State::kStopped ? look_at_all() : Result<>();
 }
 
 Result<> Fence::take() {
+  for (Instant deadline = now() + kPatienceOfAFreshCopy;;) {
+    Result<> taken = try_to_take();
+    if (taken || taken.error().kind != kPending || now() >= deadline) return taken;
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+Result<> Fence::try_to_take() {
   ScopedLock lock(mutex_);
   if (state_ == State::kRunning) forget_copy();  // The pause has failed before the VM stopped.
   if (state_ != State::kStopped) return {};
@@ -172,24 +179,54 @@ bool Fence::matters_for_start(const Place& place) const {
 }
 
 Result<> Fence::visit(Place& place, const std::function<Result<>(Mark&)>& change) {
+  Result<> locked = place.file.lock(vm_);
+  if (!locked && locked.error().kind == kRefused) {
+    PF_TRY(look_at(place));
+    locked = place.file.lock(vm_);  // The holder has just let go, or else the mark cannot be read.
+    if (!locked && locked.error().kind == kRefused)
+      return refuse_as_locked(place.has_named_copy ? kPending : kRefused, place);
+  }
   auto use_storage = [&]() -> Result<> {
-    PF_TRY(place.file.lock(vm_));
+    PF_TRY(locked);
     const Mark found = PF_TRY(place.file.read());
     Mark mark = found;
     PF_TRY(change(mark));
-    return mark == found ? place.file.check_writable() : place.file.write(mark);
+    return mark == found ? place.file.check_is_sound() : place.file.write(mark);
   };
   Result<> used = use_storage();
-  if (!used && used.error().kind == kRefused)
-    return fail(kRefused, "{} would run twice: {}", name_, used.error().message);
+  if (!used && used.error().kind == kRefused) return used;
   place.note(used);
+  return {};
+}
+
+Result<> Fence::refuse_as_locked(Error::Kind kind, const Place& place) const {
+  return fail(kind, "{} would run twice: another VMM has locked {}", name_, place.file.path());
+}
+
+Result<> Fence::look_at(Place& place) {
+  Result<MarkFile::Look> seen = place.file.look(vm_);
+  if (!seen) {
+    place.trouble = seen.error().message;
+    return {};
+  }
+  PF_TRY(check_fresh(place, seen->mark));
+  if (!seen->is_locked) return {};
+  return refuse_as_locked(seen->mark.names(vm_, copy_) ? kPending : kRefused, place);
+}
+
+Result<> Fence::look_at_all() {
+  for (Place& place : places_) {
+    if (matters_for_start(place)) PF_TRY(look_at(place));
+  }
+  sum_up_troubles();
   return {};
 }
 
 Result<> Fence::check_fresh(Place& place, const Mark& mark) const {
   if (mark.is_stale(vm_, copy_, place.has_named_copy))
-    return fail(kRefused, "this copy is stale, since the mark of {} shows a later run",
-                place.file.path());
+    return fail(kRefused,
+                "{} would run twice: this copy is stale, since the mark of {} shows a later run",
+                name_, place.file.path());
   place.has_named_copy |= mark.names(vm_, copy_);
   return {};
 }

@@ -18,7 +18,7 @@ namespace pageferry::fence {
 std::string find_directory();
 
 // One VMM's part. Any thread may use it. All methods but why_none() wait for the storage, however
-// slow, and pass over any that fails. So they fail only on evidence of another run, with kRefused.
+// slow, and pass over any that fails. So they fail only on evidence of another VMM.
 class Fence {
  public:
   // Who keeps a second VMM from booting on the images while the VM runs.
@@ -42,11 +42,12 @@ class Fence {
 
   // Whether this copy could start now.
   Result<> check();
-  // The same, and if so, nothing else can start before let_go() or handle_stop().
+  // The same, and if so, nothing else can start before let_go() or handle_stop(). A copy that the
+  // mark calls fresh waits for the lock, whose holder has not run the VM and may only be slow.
   Result<> take();
   void let_go();
-  // take(), and then makes every other copy stale. Call it no sooner than it must be: a copy that
-  // dies after this takes the VM with it. It does nothing if the VM runs.
+  // take(), without that wait, and then makes every other copy stale. Call it no sooner than it
+  // must be: a copy that dies after this takes the VM with it. It does nothing if the VM runs.
   Result<> start();
   // That second half, which does nothing unless the VM has been taken.
   void handle_start();
@@ -68,6 +69,11 @@ class Fence {
   // Fails as `change` does, or if another holds the lock. It leaves the lock to unlock_unheld().
   Result<> visit(Place& place, const std::function<Result<>(Mark&)>& change) PF_REQUIRES(mutex_);
   Result<> check_fresh(Place& place, const Mark& mark) const PF_REQUIRES(mutex_);
+  // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
+  Result<> look_at(Place& place) PF_REQUIRES(mutex_);
+  Result<> refuse_as_locked(Error::Kind kind, const Place& place) const;
+  Result<> look_at_all() PF_REQUIRES(mutex_);
+  Result<> try_to_take();
   Result<> check_all() PF_REQUIRES(mutex_);
   Result<> note_pause() PF_REQUIRES(mutex_);
   void note_run() PF_REQUIRES(mutex_);

@@ -14,8 +14,12 @@ namespace {
 
 // Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
 constexpr off_t kFirstLockedByte = off_t{1} << 62;
-// A VMM that only looks at the mark holds the lock for a few round trips.
+// A VMM that does not go on to run the VM holds the lock for a few round trips.
 constexpr Duration kPatienceForLock = 200ms;
+
+struct flock lock_of(int type, off_t byte) {
+  return {.l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
 
 bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
 
@@ -43,7 +47,27 @@ Result<> MarkFile::probe() const {
   MarkFile unlocked(kind_, path_);
   unlocked.file_ = PF_TRY(open());
   PF_TRY(unlocked.read());
-  return unlocked.check_writable();
+  return unlocked.check_is_sound();
+}
+
+Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
+  MarkFile unlocked(kind_, path_);
+  unlocked.file_ = PF_TRY(open());
+  const int file = unlocked.file_.get();
+  // Any lock empties an NFS client's cache, and this one is in nobody's way.
+  struct flock idle = lock_of(F_RDLCK, kFirstLockedByte - 1);
+  ::fcntl(file, F_OFD_SETLK, &idle);
+  auto is_locked = [&] {
+    struct flock other = lock_of(F_WRLCK, kFirstLockedByte + vm);
+    return ::fcntl(file, F_OFD_GETLK, &other) == 0 && other.l_type != F_UNLCK;
+  };
+  Look found{.is_locked = is_locked()};
+  for (Instant deadline = now() + kPatienceForLock; found.is_locked && now() < deadline;) {
+    std::this_thread::sleep_for(1ms);
+    found.is_locked = is_locked();
+  }
+  found.mark = PF_TRY(unlocked.read());
+  return found;
 }
 
 Result<> MarkFile::lock(uint32_t vm) {
@@ -52,13 +76,14 @@ Result<> MarkFile::lock(uint32_t vm) {
     return {};
   unlock();
   Fd file = PF_TRY(open());
-  struct flock lock{.l_type = static_cast<short>(is_writable(file) ? F_WRLCK : F_RDLCK),
-                    .l_whence = SEEK_SET,
-                    .l_start = kFirstLockedByte + vm,
-                    .l_len = 1};
+  struct flock lock = lock_of(is_writable(file) ? F_WRLCK : F_RDLCK, kFirstLockedByte + vm);
+  locking_ = {};
   for (Instant deadline = now() + kPatienceForLock; ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0;) {
-    if (errno != EAGAIN && errno != EACCES) return fail_errno("locking {}", path_);
-    if (now() >= deadline) return fail(Error::Kind::kRefused, "another VMM has locked {}", path_);
+    if (errno != EAGAIN && errno != EACCES) {
+      locking_ = fail_errno("locking {}", path_);
+      break;
+    }
+    if (now() >= deadline) return fail(Error::Kind::kRefused, "it is locked");
     std::this_thread::sleep_for(1ms);
   }
   file_ = std::move(file);
@@ -85,18 +110,18 @@ Result<Mark> MarkFile::read() const {
 
 // A mark never changes its size, so only the first needs room.
 Result<> MarkFile::write(const Mark& mark) const {
-  PF_TRY(check_writable());
+  if (!is_writable(file_)) return check_is_sound();
   std::span bytes = mark.bytes();
   bool is_written = kind_ == Kind::kImage
                         ? ::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) == 0
                         : ::pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
   if (!is_written) return fail_errno("writing the mark of {}", path_);
-  return {};
+  return locking_;
 }
 
-Result<> MarkFile::check_writable() const {
+Result<> MarkFile::check_is_sound() const {
   if (!is_writable(file_)) return fail("{} cannot be written", path_);
-  return {};
+  return locking_;
 }
 
 }  // namespace pageferry::fence

@@ -22,15 +22,23 @@ class MarkFile {
   // Whether it looks as if it could keep a mark.
   Result<> probe() const;
 
+  // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
+  struct Look {
+    Mark mark;
+    bool is_locked = false;
+  };
+  Result<Look> look(uint32_t vm) const;
+
   // Opens it and takes the VM's lock, unless that is done. An NFS client then reads it afresh. The
-  // error is kRefused only if another holds that lock.
+  // error is kRefused only if another holds that lock. Where there are no locks, it goes without.
   Result<> lock(uint32_t vm);
   void unlock();
 
   // These need the lock.
   Result<Mark> read() const;
   Result<> write(const Mark& mark) const;
-  Result<> check_writable() const;
+  // Whether it could be locked, and opened for writing.
+  Result<> check_is_sound() const;
 
  private:
   Result<Fd> open() const;
@@ -38,6 +46,7 @@ class MarkFile {
   Kind kind_;
   std::string path_;
   Fd file_;
+  Result<> locking_;
 };
 
 }  // namespace pageferry::fence

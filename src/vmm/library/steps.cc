@@ -72,12 +72,15 @@ Result<> Steps::load(const Fd& state) {
 
 Result<> Steps::read_and_load(const Fd& state) {
   std::vector<std::byte> bytes = PF_TRY(read_memfd(state, kMaxStateBytes));
-  PF_TRY(fence_.before_load(bytes));
-  return run_unless_forbidden(
-      "load", true, [&] { return callbacks_.load(context_, bytes.data(), bytes.size()); });
+  Result<> is_fresh;
+  PF_TRY(run_unless_forbidden("load", true, [&] {
+    is_fresh = fence_.before_load(bytes);
+    return is_fresh ? callbacks_.load(context_, bytes.data(), bytes.size()) : 0;
+  }));
+  return is_fresh;
 }
 
-Result<> Steps::resume() {
+Result<> Steps::resume(const std::function<void()>& before_callback) {
   if (running_) {
     saved_.reset();  // The fence may have refused the pause.
     return {};
@@ -90,7 +93,7 @@ Result<> Steps::resume() {
     taken = fence_.take();
     if (!taken) return 0;
     saved_.reset();  // Even a resume that fails may have let the VM move on.
-    fence_.before_resume();
+    before_callback();
     return callbacks_.resume(context_);
   }));
   PF_TRY(taken);

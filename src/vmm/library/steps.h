@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -36,7 +37,8 @@ class Steps {
   // stands until then too.
   Result<int> pause(LedgerNotes& notes);
   Result<> load(const Fd& state);
-  Result<> resume();
+  // `before_callback` is called once the fence has let the VM pass.
+  Result<> resume(const std::function<void()>& before_callback);
   // Returns a memfd with the VMM's traits, which stays open until the next call.
   Result<int> describe();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }

@@ -63,10 +63,6 @@ Result<> VmFence::take() {
   return use([this] { return fence_->take(); });
 }
 
-void VmFence::before_resume() {
-  if ((options_.flags & PAGEFERRY_TELLS_OF_RUN) == 0) will_run();
-}
-
 void VmFence::will_run() {
   if (fence_) retry_if_short([this] { fence_->handle_start(); });
 }

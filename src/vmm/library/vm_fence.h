@@ -22,9 +22,6 @@ class VmFence {
   Result<> after_save(std::span<const std::byte> state);
   Result<> before_load(std::span<const std::byte> state);
   Result<> take();
-  // The mark has to follow the ledger's note that the VM runs, or it could refuse a copy that the
-  // agents rightly fall back on. So a VMM that tells of its run gets the mark only then.
-  void before_resume();
   void will_run();
 
  private:

@@ -63,7 +63,7 @@ class ManagedVm final : private qemu::Manager {
 
   const DomainCommand domain_;
   qemu::Gate gate_;
-  qemu::RunFence fence_{domain_.name, domain_.ticket};
+  qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
   std::future<void> background_;  // It has the next three to itself.
   Result<> opened_;
   std::unique_ptr<qemu::Adapter> adapter_;

@@ -19,12 +19,16 @@ bool is_disk_to_mark(const Json& drive) {
 
 }  // namespace
 
-void RunFence::install(Gate& gate) {
-  gate.commands().ask_before_cont(
-      [this, &gate] { return catching([&] { return admit_cont(gate); }); });
-  // This comes just after the gate, where the ledger notes the run, and before any device starts.
+RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
+    : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory()), gate_(gate) {
+  gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
   using Handler = void(void* context, bool running, int state);
-  exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio")(
+  auto* add_handler =
+      exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio");
+  if (add_handler == nullptr) return;  // The gate refuses such a QEMU.
+  // This comes ahead of the gate's, where the ledger notes the run. The storage may hang, and a
+  // QEMU that is killed for that has to count as one that never ran.
+  add_handler(
       [](void* context, bool running, int) {
         MemoryPatience patience;
         auto& self = *static_cast<RunFence*>(context);
@@ -50,15 +54,16 @@ Result<> RunFence::take_for_resume() {
 }
 
 // `cont` takes the disks, and may write to them, before pass() is reached.
-Result<> RunFence::admit_cont(Gate& gate) {
+Result<> RunFence::admit_cont() {
   if (has_refused_resume_) PF_TRY(check());
-  gate.await("start");
+  gate_.await("start");
   return check();
 }
 
 // QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
 // race.
 void RunFence::pass() {
+  gate_.await("start");
   if (!knows_disks_.exchange(true)) set_disks(list_disks());
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = start();

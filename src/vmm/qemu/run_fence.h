@@ -15,11 +15,8 @@ namespace pageferry::qemu {
 // the VM elsewhere while this process lives.
 class RunFence final : public fence::Fence {
  public:
-  RunFence(std::string name, uint64_t ticket)
-      : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory()) {}
-
-  // Call it before main(), once the gate is installed.
-  void install(Gate& gate);
+  // Make it before main(), and before the gate is installed.
+  RunFence(Gate& gate, std::string name, uint64_t ticket);
 
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
@@ -29,7 +26,7 @@ class RunFence final : public fence::Fence {
 
  private:
   // QEMU calls these with its big lock.
-  Result<> admit_cont(Gate& gate);
+  Result<> admit_cont();
   void pass();
   std::vector<std::string> list_disks();
 
@@ -42,6 +39,7 @@ class RunFence final : public fence::Fence {
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
 
+  Gate& gate_;
   const Exports qemu_;
   std::atomic<bool> knows_disks_ = false;
   std::atomic<bool> has_refused_resume_ = false;
