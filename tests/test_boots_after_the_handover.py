@@ -1,16 +1,20 @@
 """A host boots no VM that it has just handed over, though it shares no storage with the other."""
 
 import contextlib
+import subprocess
 
 import pytest
 from counting import Counting
+from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from relay import Relay
 from rig import RigError, wait_until
 from staging import SMALL, Staged, restart
 from support import assert_healthy, assert_runs_on
 from test_last_word import stall
+from test_libvirt import booted, switched_over
 from test_second_attempt import await_the_question, kill
+from test_stale_copies import power_off
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -52,6 +56,30 @@ def test_also_beside_an_agent_that_does_not_answer(rig, a, b):
         a.resume()
         move.go_on()
         assert b.wait(move.id).outcome == "completed"
+
+
+def test_also_if_nothing_of_the_source_is_left_but_its_record(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        power_off(a, move.leaving)
+        a.start()
+        assert_is_refused(rig, move)
+        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
+        assert_runs_on(boot(rig, move, a))
+
+
+def test_nor_does_libvirt_start_such_a_domain(rig):
+    """Its disk is a copy, which stands for storage on which nothing is locked."""
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    domain = booted(cloud)
+    domain.fields["disk"] = domain.disk.with_name("twin.qcow2")
+    subprocess.run(["cp", "-a", domain.disk, domain.fields["disk"]], check=True)
+    switched_over(domain, alpha, beta, "--postcopy-bandwidth", "1")
+    wait_until(lambda: beta.state("db1") == "running (post-copy)", "postcopy")
+    alpha.kill_qemu("db1")
+    wait_until(lambda: "db1" not in alpha.virsh("list", "--all"), "libvirt to notice")
+    with pytest.raises(VirshError, match="has been handed over"):
+        alpha.virsh("create", domain.xml())
 
 
 def test_a_refused_qemu_leaves_the_disks_to_the_vm(rig, a, b, disk):

@@ -79,8 +79,10 @@ TEST_P(FenceTest, ABootBetweenTheStopAndTheSaveFailsThePause) {
   Vmm source = boot();
   ASSERT_TRUE(source->begin_pause());
   source->handle_stop();
-  Vmm fresh = boot();
+  Vmm fresh = vmm();
+  ASSERT_TRUE(fresh->take());
   EXPECT_THAT(refusal(source->handle_saved(bytes("state"))), HasSubstr("has locked"));
+  fresh->handle_start();
   fresh.reset();
   EXPECT_THAT(refusal(source->handle_saved(bytes("state"))), HasSubstr("is stale"));
 }

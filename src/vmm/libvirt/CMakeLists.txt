@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 pageferry_library(libvirt
   SOURCES arrival.cc command_line.cc departure.cc dialogue.cc job.cc launch.cc line_socket.cc
           logbook.cc migration_port.cc preferences.cc
-  LINKS pf_qemu nlohmann_json::nlohmann_json)
+  LINKS pf_qemu pf_vmm nlohmann_json::nlohmann_json)
 
 # The proxy is part of the adapter.
 target_sources(pageferry-qemu PRIVATE managed_vm.cc proxy.cc)
