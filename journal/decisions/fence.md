@@ -23,7 +23,7 @@ The mark lists the last 32 pauses, and says of each whether the VM has run since
 - **Only positive evidence refuses.** A mark that was copied, restored, garbled or lost names no present copy. That covers block migration, clones and backups without a rule for each.
 - **It never grows,** and is rewritten in place under a lock. Exclusive creation was not needed: a boot beside a running VM takes a lock anyway.
 - **An attribute needs only the right to write the image,** which an unprivileged QEMU has. A file beside the image would need its directory.
-- **The run is marked at the last moment,** after the ledger's note of it. Marked at the load or the handover, a destination that died without running would take the source's copy with it.
+- **The run is marked at the last moment,** just before the ledger's note of it. Marked at the load or the handover, a destination that died without running would take the source's copy with it.
 
 Every writable image gets the mark, since nothing tells which are shared. QEMU holds no lock of ours on an image while it runs: the open file would keep an unplugged volume from being unmounted.
 It holds the directory's lock only while the guest runs. Otherwise its own migration, whose source outlives the destination's `cont`, would be refused.
@@ -38,6 +38,8 @@ It holds the directory's lock only while the guest runs. Otherwise its own migra
 - The first design noted a pause only with its digest, after the save. QEMU lets go of its locks before that, so a boot in between would have marked nothing. The model finds this as `BUG_PAUSE_IS_NOTED_LATE`.
 - A save that could not get the lock was to go on without its digest. The destination would then not have found its pause: `BUG_SAVE_GOES_ON_WITHOUT_LOCK`.
 - A VM that arrives paused can move on without ever starting, and would have become a fresh copy: `BUG_STALE_COPY_MOVES_ON`.
+- The ledger was to note a run before the mark, so that the mark could never refuse a copy that the agents fall back on. An independent tester hung the destination's storage, killed its waiting VMM, and lost the VM. In the other order the worst is a copy that is refused and kept.
+- Every look was to take the lock, which also empties an NFS client's cache. A destination whose storage hung in that look kept a healthy source from resuming, and a lock of 3.5 s used up the source's tries. A look now locks a byte that nobody waits for, and a fresh copy waits for the lock.
 - The fence was expected to replace the notices, the hook's notes and the rules on namesakes. They are all that a VM without a fence has, and a released library keeps none, so nothing was deleted.
 
 ## What it costs
@@ -55,6 +57,6 @@ No network file system was at hand. There each of the three steps opens, locks, 
 
 ## What it cannot do
 - Hosts that share nothing have no fence, and none is possible: an unseen boot looks just like none.
-- A QEMU without the adapter, or a tool that writes the image, leaves no mark.
+- A QEMU without today's adapter, or a tool that writes the image, leaves no mark. Nor does a boot under another name, or one that gets the image by hot-plug. See [that bug](../bugs/ownership/writer-leaves-no-mark.md).
 - A state that is loaded only after 32 later pauses is no longer named, and runs. A copy that was named once stays stale.
 - A VMM that is killed between the mark and the guest's first instruction has made the other copies stale. They are kept, and an operator can remove the mark.

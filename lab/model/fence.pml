@@ -91,7 +91,7 @@ stopped:
   :: check_or(stopped) /* Fence::take. */
   fi;
   may_die();
-  /* Fence::handle_start. Whoever dies between these steps takes the VM along, as the agents say too. */
+  /* Fence::handle_start. Whoever dies just after this has made the other copies stale. */
   atomic { for_pauses(is_given_up[i] = true); write(note_run()) }
   may_die();
   atomic { assert(may_fail || (runners == 0 && !is_outdated[copy]));

@@ -13,6 +13,8 @@ To refuse every boot while a move is open would have been simpler. But a VM that
 **Second bug.** A supervisor tries again, and so got in as soon as the move had completed. The agent now asks the destination whether the VM runs there.
 A refusal until an operator's word was considered, and would have refused the failover that follows a destination's crash.
 
-**What is left, and why.** After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. libvirt starts a domain before any of this could refuse it. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+**Two more,** found by the next tester. libvirt started a domain again in postcopy, so the emulator now looks at the notice too. And a notice is void once the keeper has died as well, so the agent also goes by its open records.
+
+**What is left, and why.** A source that has rebooted has lost its notices. After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
 
 **Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).
