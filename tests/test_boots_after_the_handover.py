@@ -14,7 +14,6 @@ from support import assert_healthy, assert_runs_on
 from test_last_word import stall
 from test_libvirt import booted, switched_over
 from test_second_attempt import await_the_question, kill
-from test_stale_copies import power_off
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -56,16 +55,6 @@ def test_also_beside_an_agent_that_does_not_answer(rig, a, b):
         a.resume()
         move.go_on()
         assert b.wait(move.id).outcome == "completed"
-
-
-def test_also_if_nothing_of_the_source_is_left_but_its_record(rig, a, b):
-    with Staged(rig, a, b) as move:
-        move.reach("postcopy")
-        power_off(a, move.leaving)
-        a.start()
-        assert_is_refused(rig, move)
-        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
-        assert_runs_on(boot(rig, move, a))
 
 
 def test_nor_does_libvirt_start_such_a_domain(rig):

@@ -117,19 +117,13 @@ bool is_posted(const fs::path& socket, const std::string& vm) {
 
 Result<> check_not_handed_over(const fs::path& socket, const std::string& vm) {
   for (const Notice& notice : notices_of(socket, vm)) {
-    if (may_be_present(socket, notice.holder))
-      PF_TRY(check_not_handed_over(socket, vm, notice.file.filename()));
+    if (!has_link(handover_beside(notice.file)) || !may_be_present(socket, notice.holder)) continue;
+    return fail(Error::Kind::kRefused,
+                "{0} has been handed over to another host, so it would run twice; see `pageferry "
+                "status {1}`, and if that host is lost, say `pageferry abandon {1}` first",
+                vm, notice.file.filename().native());
   }
   return {};
-}
-
-Result<> check_not_handed_over(const fs::path& socket, const std::string& vm,
-                               const std::string& move) {
-  if (!has_link(handover_beside(directory_of(socket) / move))) return {};
-  return fail(Error::Kind::kRefused,
-              "{0} has been handed over to another host, so it would run twice; see `pageferry "
-              "status {1}`, and if that host is lost, say `pageferry abandon {1}` first",
-              vm, move);
 }
 
 Result<> check_no_vmm_lives(const fs::path& socket, const std::string& vm) {

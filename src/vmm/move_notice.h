@@ -31,9 +31,6 @@ bool is_posted(const std::filesystem::path& socket, const std::string& vm);
 // live, so the second is for a boot without one.
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm);
 Result<> check_no_vmm_lives(const std::filesystem::path& socket, const std::string& vm);
-// The first, for a move that is known to be open, though its notice may be void.
-Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm,
-                               const std::string& move);
 
 // `runner` runs the VM, and has it from `move` if it has arrived. Fails with kRefused if another
 // holds a copy, and the note cannot be left.

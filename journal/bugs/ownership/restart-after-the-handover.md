@@ -1,6 +1,6 @@
 # A supervisor restarts the source's VMM after the handover, and the VM runs twice
 
-**Fixed.** Cost: one link in `/run` at each handover, made under the core's lock. A boot within ten minutes of the VM's leaving waits up to 3 s for the destination's answer.
+**Partly fixed.** Cost: one link in `/run` at each handover, made under the core's lock. A boot within ten minutes of the VM's leaving waits up to 3 s for the destination's answer.
 
 Found by an independent tester. The source's VMM was killed in postcopy and started again. Both agents were up, both copies ran, and the watch exited with 0.
 QEMU's image locks did not help before the destination's resume: the fresh QEMU could write and shut down, and the old copy then ran on the changed disk.
@@ -13,8 +13,8 @@ To refuse every boot while a move is open would have been simpler. But a VM that
 **Second bug.** A supervisor tries again, and so got in as soon as the move had completed. The agent now asks the destination whether the VM runs there.
 A refusal until an operator's word was considered, and would have refused the failover that follows a destination's crash.
 
-**Two more,** found by the next tester. libvirt started a domain again in postcopy, so the emulator now looks at the notice too. And a notice is void once the keeper has died as well, so the agent also goes by its open records.
+**Third bug,** found by the next tester. libvirt started a domain again in postcopy, so the emulator now looks at the notice too.
 
-**What is left, and why.** A source that has rebooted has lost its notices. After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+**What is left, and why.** A notice is void once the keeper has died as well, or the host has rebooted. To refuse by the agent's open record instead was tried, and refused the rightful boot after both hosts' VMMs had died. Asking the destination then too would close most of that. After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
 
 **Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).

@@ -1,5 +1,6 @@
 #include "vmm/fence/fence.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/xattr.h>
 
@@ -193,6 +194,18 @@ TEST(Fence, OneSharedDiskAmongOthersIsEnough) {
   ASSERT_TRUE(vmm("c")->start());
   EXPECT_THAT(refusal(vmm("b")->expect(bytes("state"))), HasSubstr("is stale"));
   EXPECT_EQ(source->why_none(), "/dev/null is not a plain file");
+}
+
+TEST(Fence, AVmmMayLockItsWholeImageItself) {
+  ScratchDir storage;
+  Fd own(::open(storage.write("disk", "").c_str(), O_RDWR | O_CLOEXEC));
+  struct flock all{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  ASSERT_EQ(::fcntl(own.get(), F_OFD_SETLK, &all), 0);
+  Fence source("db", 0, Fence::ImageLocks::kOurs, ""), other("db", 0, Fence::ImageLocks::kOurs, "");
+  for (Fence* fence : {&source, &other}) fence->set_disks({storage / "disk"});
+  ASSERT_TRUE(source.start() && source.begin_pause() && source.handle_saved(bytes("state")));
+  ASSERT_TRUE(other.expect(bytes("state")) && other.start());
+  EXPECT_THAT(refusal(source.start()), HasSubstr("is stale"));
 }
 
 TEST(Fence, TicketsTellNamesakesApart) {

@@ -5,6 +5,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <optional>
 #include <thread>
 
 #include "os/wait.h"
@@ -19,6 +20,15 @@ constexpr Duration kPatienceForLock = 200ms;
 
 struct flock lock_of(int type, off_t byte) {
   return {.l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
+
+// The first byte of a lock that is in the way of the VM's, if any. One that begins lower than ours
+// is that of a VMM which locks whole images. That may be this one, and it keeps others off by
+// itself.
+std::optional<off_t> find_lock(const Fd& file, uint32_t vm) {
+  struct flock other = lock_of(F_WRLCK, kFirstLockedByte + vm);
+  if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};
+  return other.l_start;
 }
 
 bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
@@ -53,14 +63,10 @@ Result<> MarkFile::probe() const {
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
   MarkFile unlocked(kind_, path_);
   unlocked.file_ = PF_TRY(open());
-  const int file = unlocked.file_.get();
   // Any lock empties an NFS client's cache, and this one is in nobody's way.
   struct flock idle = lock_of(F_RDLCK, kFirstLockedByte - 1);
-  ::fcntl(file, F_OFD_SETLK, &idle);
-  auto is_locked = [&] {
-    struct flock other = lock_of(F_WRLCK, kFirstLockedByte + vm);
-    return ::fcntl(file, F_OFD_GETLK, &other) == 0 && other.l_type != F_UNLCK;
-  };
+  ::fcntl(unlocked.file_.get(), F_OFD_SETLK, &idle);
+  auto is_locked = [&] { return find_lock(unlocked.file_, vm) >= kFirstLockedByte; };
   Look found{.is_locked = is_locked()};
   for (Instant deadline = now() + kPatienceForLock; found.is_locked && now() < deadline;) {
     std::this_thread::sleep_for(1ms);
@@ -83,6 +89,7 @@ Result<> MarkFile::lock(uint32_t vm) {
       locking_ = fail_errno("locking {}", path_);
       break;
     }
+    if (find_lock(file, vm).value_or(kFirstLockedByte) < kFirstLockedByte) break;
     if (now() >= deadline) return fail(Error::Kind::kRefused, "it is locked");
     std::this_thread::sleep_for(1ms);
   }
