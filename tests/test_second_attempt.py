@@ -595,8 +595,10 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
         if disk == "old":
             shutil.copytree(old, state)
         b.start()
+        attached = b.log.read_text().count('"VMM attached"')
         second.process.signal(signal.SIGCONT)
-        # The noted ending of the later attempt has a phase too.
+        # The noted ending of the later attempt has a phase too, so the list alone does not tell.
+        wait_until(lambda: b.log.read_text().count('"VMM attached"') > attached, "its admission")
         wait_until(
             lambda: b.vms() and any(one.phase for one in b.migrations()), "the VMM to attach"
         )
