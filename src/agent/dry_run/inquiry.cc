@@ -102,9 +102,9 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 
 Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   if (vmm.incoming() || vmm.gone() || vmm.is_managed() || vmm.has_brought_ledger()) return {};
-  std::optional<Record> move = host.departures.find(vmm.name());
-  if (!move) return {};
   std::span shapes = vmm.memory().shapes();
+  std::optional<Record> move = host.departures.find(vmm.name(), shapes);
+  if (!move) return {};
   const wire::Hello hello{.id = draw_random<MigrationId>(),
                           .vm = std::string_view(vmm.name()),
                           .shapes = {shapes.begin(), shapes.end()},
@@ -114,7 +114,7 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   };
   Result<Inquiry> there = ask(host, *move, Channel::kUrgent, hello, rest);
   if (!there || !there->prospect.runs_vm) return {};
-  host.departures.note(vmm.name(), *move);
+  host.departures.note(vmm.name(), shapes, *move);
   return fail(Error::Kind::kRefused,
               "{} has moved to {} and runs there, so it would run twice; stop whatever restarts "
               "it here, or give another VM another name",
