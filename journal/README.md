@@ -8,10 +8,12 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 [the known issues](../docs/known-issues.md) say what a user can do about them.
 
 <!-- ./dev journal writes from here -->
+- [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): open.
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
 - [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
+- [A supervisor restarts the source's VMM after the handover, and the VM runs twice](bugs/ownership/restart-after-the-handover.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
 - [A destination with a poorer CPU crashed the guest](bugs/qemu/poorer-cpu-crashed-the-guest.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
@@ -19,7 +21,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (76), [qemu](bugs/qemu/README.md) (41), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
+All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (77), [qemu](bugs/qemu/README.md) (41), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
 <!-- to here -->
 
 ## The rest
