@@ -6,6 +6,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [blackout](blackout.md): where the downtime goes, step by step.
 - [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, how soon it finds known defects, and a move without postcopy against QEMU's own.
 - [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
+- [fence-attacked](fence-attacked.md): an independent test of the fence and of the guards on boots.
 - [audit](audit.md): what independent audits found, and their verdict on each change to a test.
 - [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
 - [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
