@@ -8,6 +8,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
 - [fence-attacked](fence-attacked.md): an independent test of the fence and of the guards on boots.
 - [audit](audit.md): what independent audits found, and their verdict on each change to a test.
+- [tests-since-7d03e6b5](tests-since-7d03e6b5.md): a model's verdict on each change to an older test, and on the queue of checks.
 - [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
 - [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
 - [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
