@@ -66,10 +66,10 @@ def no_vm_can_take_the_name_or_open_the_memory_of_another(a, b):
     _assert_thief_fails(b, f"#!/bin/sh\nexec 3</proc/{pid}/mem", "Permission denied")
     _assert_thief_fails(b, f"#!/bin/sh\nreadlink -v /proc/{pid}/fd/0", "Permission denied")
     demo = a.run("cat /etc/pageferry/vms/demo")
-    for flag in ("", "--incoming"):
-        _assert_thief_fails(
-            a, demo.replace("pageferry run", f"pageferry run {flag}"), "nothing shows that"
-        )
+    # A boot of the VM that has just left is refused before its owner is looked at.
+    _assert_thief_fails(a, demo, "would run twice")
+    for options in ("--name other", "--incoming --name demo"):
+        _assert_thief_fails(a, demo.replace("--name demo", options), "nothing shows that")
 
 
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
