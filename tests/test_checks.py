@@ -115,14 +115,16 @@ def test_a_job_that_is_chosen_brings_what_it_needs():
     assert [job.name for job in ctest.select(jobs, "^a$")] == ["build", "a"]
 
 
-def test_only_idle_work_shares_the_cores_of_a_test_that_needs_its_own():
-    own, shared, idle = (
-        LARGE.prefix(shell("", "", lane=lane)) for lane in (Lane.OWN, Lane.SHARED, Lane.IDLE)
-    )
-    own_cores, shared_cores = (set(words[-1].split(",")) for words in (own, shared))
-    assert (len(own_cores), len(shared_cores), own_cores & shared_cores) == (8, 24, set())
-    assert idle == ["chrt", "--idle", "0"]
-    assert LARGE.prefix(shell("", "", lane=Lane.IDLE, is_favoured=True))[-1] == shared[-1]
+def test_a_test_that_needs_its_own_cores_waits_for_all_other_lanes():
+    jobs = [shell(lane.value, "", lane=lane) for lane in Lane] + [shell("twin", "", lane=Lane.OWN)]
+    awaited = {job.name: LARGE.awaited_by(job, jobs) for job in jobs}
+    assert awaited == dict(shared=[], idle=[], own=["shared", "idle"], twin=["shared", "idle"])
+    assert LARGE.seats()[Lane.OWN] == 10
+
+
+def test_only_idle_work_gives_way():
+    prefixes = {lane: LARGE.prefix(shell("", "", lane=lane)) for lane in Lane}
+    assert prefixes == dict(shared=[], own=[], idle=["chrt", "--idle", "0"])
 
 
 @pytest.mark.parametrize("machine", [LARGE, SMALL, Machine([0], 1), LARGE._replace(gib=4)])

@@ -48,7 +48,8 @@ def _write(jobs: list[Job], machine: Machine, folder: Path) -> None:
         placed = job._replace(command=[*machine.prefix(job), *as_user, *job.command])
         for name, text in {"job.json": json.dumps(placed), **job.files}.items():
             (own / name).write_text(text)
-        declarations.append(_declare(job, machine, names, own))
+        ordered = job._replace(after=tuple(machine.awaited_by(job, jobs)))
+        declarations.append(_declare(ordered, machine, names, own))
     (folder / "CTestTestfile.cmake").write_text("".join(declarations))
     lanes = {lane: [dict(id="0", slots=seats)] for lane, seats in machine.seats().items()}
     spec = dict(version=dict(major=1, minor=0), local=[lanes])

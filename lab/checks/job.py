@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 
 class Lane(enum.StrEnum):
-    """Which cores a job runs on. machine.py says what each means on a given machine."""
+    """How a job gets its cores. machine.py says what each means on a given machine."""
 
     SHARED = "shared"
     OWN = "own"  # For tests that fail if their threads have to wait for a core.

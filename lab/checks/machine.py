@@ -6,15 +6,15 @@ from typing import NamedTuple
 
 from .job import Job, Lane
 
-# An agent with fewer than eight cores goes without realtime threads, and so is another program.
-_OWN_CORES = 8
-# With fewer, benchmarks set no cores aside for the link, and their tests are skipped.
-_LEAST_SHARED_CORES = 16
-_JOBS_AT_ONCE = {Lane.OWN: 4, Lane.IDLE: 8}
+# On fewer, the lanes would leave each other too little.
+_LEAST_CORES_FOR_LANES = 24
+# A job of the own lane keeps about half a core busy, and has three.
+_CORES_FOR_AN_OWN_JOB = 3
+_IDLE_JOBS_AT_ONCE = 8
 # In the shared lane, a job takes seats for the cores that it keeps busy.
 _SEATS_PER_CORE = 4
 _MOST_CORES_OF_A_JOB = 4
-# Tests work in bursts, so a part of the shared cores is left to the idle lane.
+# Tests work in bursts, so a part of the cores is left to the idle lane.
 _BUSY_SHARE = 0.75
 _GIB_PER_JOB = 3
 
@@ -30,13 +30,19 @@ class Machine(NamedTuple):
     @property
     def has_lanes(self) -> bool:
         """A smaller machine has only the shared lane, where the others' jobs take more seats."""
-        return len(self.cores) >= _OWN_CORES + _LEAST_SHARED_CORES
+        return len(self.cores) >= _LEAST_CORES_FOR_LANES
 
     def seats(self) -> dict[Lane, int]:
-        cores = len(self._cores_of(Lane.SHARED)) * (_BUSY_SHARE if self.has_lanes else 1)
+        cores = len(self.cores) * (_BUSY_SHARE if self.has_lanes else 1)
         by_memory = max(1, self.gib // _GIB_PER_JOB) * self._least_seats()
         shared = {Lane.SHARED: min(int(cores * _SEATS_PER_CORE), by_memory)}
-        return shared | _JOBS_AT_ONCE if self.has_lanes else shared
+        own = min(len(self.cores) // _CORES_FOR_AN_OWN_JOB, max(1, self.gib // _GIB_PER_JOB))
+        return shared | {Lane.OWN: own, Lane.IDLE: _IDLE_JOBS_AT_ONCE} if self.has_lanes else shared
+
+    def awaited_by(self, job: Job, jobs: list[Job]) -> list[str]:
+        """The own lane goes last. Even idle work on other cores can hold its threads up."""
+        is_last = self.has_lanes and job.lane == Lane.OWN
+        return [*job.after, *(other.name for other in jobs if is_last and other.lane != Lane.OWN)]
 
     def seats_of(self, job: Job) -> tuple[Lane, int]:
         most = min(_MOST_CORES_OF_A_JOB * _SEATS_PER_CORE, self.seats()[Lane.SHARED])
@@ -46,19 +52,10 @@ class Machine(NamedTuple):
         return job.lane, min(max(seats, self._least_seats()), most)
 
     def prefix(self, job: Job) -> list[str]:
-        """The command that puts a job on its cores."""
-        if not self.has_lanes:
+        """The command that gives a job its priority."""
+        if not self.has_lanes or job.lane != Lane.IDLE:
             return []
-        if job.lane == Lane.IDLE and not job.is_favoured:
-            return ["chrt", "--idle", "0"]
-        # A thread that is only nice can keep a test waiting, so it stays on the shared cores.
-        nice = ["nice", "-n", "19"] if job.lane == Lane.IDLE else []
-        return [*nice, "taskset", "-c", ",".join(map(str, self._cores_of(job.lane)))]
+        return ["nice", "-n", "19"] if job.is_favoured else ["chrt", "--idle", "0"]
 
     def _least_seats(self) -> int:
         return _SEATS_PER_CORE // 2 if self.has_lanes else _SEATS_PER_CORE
-
-    def _cores_of(self, lane: Lane) -> list[int]:
-        if not self.has_lanes:
-            return self.cores
-        return self.cores[-_OWN_CORES:] if lane == Lane.OWN else self.cores[:-_OWN_CORES]
