@@ -75,6 +75,30 @@ def test_no_copy_runs_after_a_boot_on_a_third_host(rig, a, b, qemu, fenced, copy
         Counting(rig, rig.host("d"), qemu, *fenced).await_counting()
 
 
+@pytest.mark.parametrize("monitor", ["QMP", "human"])
+@pytest.mark.parametrize("guest", ["runs", "is stopped for it", "never runs again"])
+def test_a_disk_that_is_plugged_in_is_marked_once_the_guest_runs(rig, a, b, disk, monitor, guest):
+    with loaded(rig, a, b, QEMU, disk) as (leaving, _, move, _):
+        (fresh := Counting(rig, rig.host("c"), QEMU)).await_counting()
+        if guest != "runs":
+            fresh.monitor.execute("stop")
+        fresh.human(f"drive_add 0 file={rig.directory}/disk.qcow2,if=none,id=d")
+        if monitor == "QMP":
+            fresh.monitor.execute("device_add", {"driver": "virtio-blk-pci", "drive": "d"})
+        else:
+            assert fresh.human("device_add virtio-blk-pci,drive=d") == ""
+        if guest == "is stopped for it":
+            fresh.monitor.execute("cont")
+        end(fresh)
+        before = leaving.count()
+        a.cli("cancel", move)
+        if guest == "never runs again":
+            leaving.await_counting()
+        else:
+            wait_until(lambda: "this copy is stale" in leaving.log.read_text(), "the refusal")
+            assert leaving.count() == before
+
+
 def test_a_qemu_that_never_started_the_vm_makes_nothing_stale(rig, a, b, qemu, fenced):
     with loaded(rig, a, b, qemu, fenced) as (_, arriving, move, relay):
         end(Counting(rig, rig.host("c"), qemu, *fenced, "-S"))

@@ -22,7 +22,7 @@ Each was reproduced, and each cure was checked by the same tester.
 | A false document | Storage hangs before the pause. The VM runs on, but the move stays open until the storage is back | The resume waits behind the pause | The document says so now |
 | Runs twice, without a fence | After the handover the source's VMM and keeper both die, or the host reboots, and the VM is booted there | Nothing is left that shows where the VM lives | [Open](../bugs/ownership/restart-after-the-handover.md). A cure was taken back, since it kept a VM down that both hosts had lost |
 | Runs twice, without a fence | A supervisor keeps trying after the move, until the VM moves on to a third host or the source's agent restarts | The source asks only the first destination, and remembers that only while it runs | Open |
-| A copy runs on a changed disk | In the pause, the image is used by a plain QEMU, by the released adapter, under another name, by hot-plug, or for a paused revert to a snapshot | None of them leaves a mark | [A known issue](../../docs/known-issues.md). The second applies to every host that has yet to be upgraded |
+| A copy runs on a changed disk | In the pause, the image is used by a plain QEMU, by the released adapter, under another name, by hot-plug, or for a paused revert to a snapshot | None of them leaves a mark | [A known issue](../../docs/known-issues.md). The second applies to every host that has yet to be upgraded. The hot-plug was cured after this test |
 
 ## What held
 - **Across versions.** A true and a wrong `take-over`, `take-back`, `retry` and `retry --to`, with today's library and 7d03e6b5's agent at either end or both: 24 of 24. A restart after the handover is refused with the released library, and after an upgrade in mid-move.

@@ -166,6 +166,15 @@ void Fence::handle_stop() {
   unlock_unheld();
 }
 
+void Fence::handle_plug() {
+  ScopedLock lock(mutex_);
+  if (state_ != State::kRunning || copy_) return;  // The VM's own pause must stay fresh.
+  for (Place& place : places_) {
+    if (!place.has_noted_run) note_run_at(place);
+  }
+  unlock_unheld();
+}
+
 // A VMM that locks its images itself may unplug one, whose file must not stay open.
 bool Fence::holds(const Place& place) const {
   if (state_ != State::kRunning) return state_ == State::kTaken;
@@ -174,8 +183,8 @@ bool Fence::holds(const Place& place) const {
 
 // Such a VMM has kept its locks through any stop that was not for a move.
 bool Fence::matters_for_start(const Place& place) const {
-  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs || !has_run_ ||
-         copy_;
+  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
+         !place.has_noted_run || copy_;
 }
 
 Result<> Fence::visit(Place& place, const std::function<Result<>(Mark&)>& change) {
@@ -254,15 +263,18 @@ Result<> Fence::note_pause() {
 
 void Fence::note_run() {
   for (Place& place : places_) {
-    if (!matters_for_start(place)) continue;
-    std::ignore = visit(place, [&](Mark& mark) PF_REQUIRES(mutex_) {
-      mark.note_run(vm_, copy_);
-      return Result<>();
-    });
+    if (matters_for_start(place)) note_run_at(place);
   }
   forget_copy();
-  has_run_ = true;
   state_ = State::kRunning;
+}
+
+void Fence::note_run_at(Place& place) {
+  std::ignore = visit(place, [&](Mark& mark) PF_REQUIRES(mutex_) {
+    mark.note_run(vm_, copy_);
+    return Result<>();
+  });
+  place.has_noted_run = true;
 }
 
 void Fence::forget_copy() {

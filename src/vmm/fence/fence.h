@@ -54,11 +54,14 @@ class Fence {
   // The same for a VM that runs already, whoever holds the lock.
   void handle_boot();
   void handle_stop();
+  // Call it after set_disks() has added one. A VM that stands still marks that as it starts.
+  void handle_plug();
 
  private:
   struct Place {
     MarkFile file;
     bool has_named_copy = false;
+    bool has_noted_run = false;
     std::string trouble;
 
     void note(const Result<>& use) { trouble = use ? "" : use.error().message; }
@@ -77,6 +80,7 @@ class Fence {
   Result<> check_all() PF_REQUIRES(mutex_);
   Result<> note_pause() PF_REQUIRES(mutex_);
   void note_run() PF_REQUIRES(mutex_);
+  void note_run_at(Place& place) PF_REQUIRES(mutex_);
   void forget_copy() PF_REQUIRES(mutex_);
   void unlock_unheld() PF_REQUIRES(mutex_);
   void sum_up_troubles() PF_REQUIRES(mutex_);
@@ -89,7 +93,6 @@ class Fence {
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
-  bool has_run_ PF_GUARDED_BY(mutex_) = false;
   Copy copy_ PF_GUARDED_BY(mutex_);  // From a pause or a load until the VM starts here.
 };
 

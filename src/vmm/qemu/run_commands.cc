@@ -47,6 +47,7 @@ Result<> RunCommands::install() {
       [](void* monitor, const void* arguments) {
         (installed->admits_stop() ? installed->human_stop_ : refuse_human)(monitor, arguments);
       }));
+  if (on_plug_) PF_TRY(call_after_plugs([] { installed->on_plug_(); }));
   if (!others_) return {};
   PF_TRY(watch_for_swaps());
   PF_TRY(others_->find());

@@ -27,6 +27,8 @@ class RunCommands {
   // Before QEMU starts. A `cont` that would start the VM fails as `admit` does, which has to wait
   // at the gate in its place.
   void ask_before_cont(std::function<Result<>()> admit) { admit_cont_ = std::move(admit); }
+  // Before QEMU starts. It is called with the big lock, after each `device_add`.
+  void on_plug(std::function<void()> call) { on_plug_ = std::move(call); }
   // Call it on QEMU's main thread, before that serves a monitor.
   Result<> install();
 
@@ -78,6 +80,7 @@ class RunCommands {
 
   Gate& gate_;
   std::function<Result<>()> admit_cont_;
+  std::function<void()> on_plug_;
   std::optional<Commands> others_;
   std::optional<Commands> needing_disks_;
   bool is_incoming_ = false;

@@ -22,6 +22,11 @@ bool is_disk_to_mark(const Json& drive) {
 RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
     : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory()), gate_(gate) {
   gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
+  gate.commands().on_plug([this] {
+    MemoryPatience patience;
+    set_disks(list_disks());
+    handle_plug();
+  });
   using Handler = void(void* context, bool running, int state);
   auto* add_handler =
       exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio");
