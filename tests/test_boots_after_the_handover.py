@@ -1,6 +1,7 @@
 """A host boots no VM that it has just handed over, though it shares no storage with the other."""
 
 import contextlib
+import shutil
 import subprocess
 
 import pytest
@@ -11,6 +12,7 @@ from relay import Relay
 from rig import RigError, wait_until
 from staging import SMALL, Staged, restart
 from support import assert_healthy, assert_runs_on
+from test_fence import end
 from test_last_word import stall
 from test_libvirt import booted, switched_over
 from test_second_attempt import await_the_question, kill
@@ -55,6 +57,37 @@ def test_also_beside_an_agent_that_does_not_answer(rig, a, b):
         a.resume()
         move.go_on()
         assert b.wait(move.id).outcome == "completed"
+
+
+def lose_the_ledger(move, how):
+    move.a.kill()
+    move.a.kill_keepers()
+    end(move.leaving)
+    if how == "the host reboots":
+        for folder in "moves", "shown":
+            shutil.rmtree(f"{move.a.vmm_socket}.{folder}", ignore_errors=True)
+    move.a.start()
+
+
+@pytest.mark.parametrize("how", ["the keeper dies", "the host reboots"])
+def test_also_once_nothing_is_left_of_the_vm_here(rig, a, b, how):
+    with Staged(rig, a, b) as move:
+        lose_the_ledger(move.reach("postcopy"), how)
+        assert_is_refused(rig, move, "has been handed over to b and runs there")
+        kill(move.arriving, b)
+        assert_runs_on(boot(rig, move, a))
+
+
+@pytest.mark.parametrize("destination", ["has not run it", "is down", "does not answer"])
+def test_but_then_only_on_the_destinations_word(rig, a, b, destination):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy" if destination == "has not run it" else "postcopy")
+        lose_the_ledger(move, "the host reboots")
+        if destination != "has not run it":
+            b.kill() if destination == "is down" else stall(b)
+        assert_runs_on(boot(rig, move, a))
+        if destination == "does not answer":
+            b.resume()
 
 
 def test_nor_does_libvirt_start_such_a_domain(rig):

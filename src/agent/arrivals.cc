@@ -6,6 +6,7 @@
 #include "agent/host/headroom.h"
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
+#include "core/ownership/staleness.h"
 #include "os/random.h"
 
 namespace pageferry {
@@ -79,6 +80,12 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
 
 wire::Prospect Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
   wire::Prospect prospect = prospect_for(host_, hello, peer);
+  auto runs_in_postcopy = [&](const auto& migration) {
+    return migration->vm_name() == hello.vm.view() &&
+           ownership::has_taken_vm_in(migration->record());
+  };
+  prospect.runs_vm |= host_.vms.is_arriving(hello.vm.view()) &&
+                      std::ranges::any_of(roster_.under_way(), runs_in_postcopy);
   Result<> welcome = door_.check_open_to(peer, door_.state());
   if (welcome) welcome = check_room_for(peer);
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());

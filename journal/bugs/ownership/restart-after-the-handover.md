@@ -15,6 +15,9 @@ A refusal until an operator's word was considered, and would have refused the fa
 
 **Third bug,** found by the next tester. libvirt started a domain again in postcopy, so the emulator now looks at the notice too.
 
-**What is left, and why.** A notice is void once the keeper has died as well, or the host has rebooted. To refuse by the agent's open record instead was tried, and refused the rightful boot after both hosts' VMMs had died. Asking the destination then too would close most of that. After the move, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+**Fourth bug.** A notice is void once the keeper has died as well, or the host has rebooted. To refuse by the agent's open record instead was tried, and refused the rightful boot after both hosts' VMMs had died.
+So the agent asks the destination of such a record too, and a destination counts a VM in postcopy as running while its VMM lives. That VM will never get the rest of its memory, but its vCPUs and devices can write the disks until they fault.
+
+**What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
 
 **Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).

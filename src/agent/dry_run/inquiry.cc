@@ -4,7 +4,10 @@
 
 #include "agent/host/host_facts.h"
 #include "agent/migration/dial.h"
+#include "agent/observing/status.h"
+#include "core/ownership/staleness.h"
 #include "os/random.h"
+#include "vmm/presence.h"
 
 namespace pageferry {
 namespace {
@@ -79,6 +82,35 @@ uint64_t set_aside_for(const VmmSession& vmm, uint64_t page_bytes,
   return std::min(held, size);
 }
 
+bool runs_at_destination(const Host& host, const Record& route, const VmmSession& vmm) {
+  std::span shapes = vmm.memory().shapes();
+  const wire::Hello hello{.id = draw_random<MigrationId>(),
+                          .vm = std::string_view(vmm.name()),
+                          .shapes = {shapes.begin(), shapes.end()},
+                          .purpose = wire::Purpose::kDryRun};
+  auto rest = [deadline = now() + kPatienceOfABoot](Instant) {
+    return now() < deadline ? Result<>() : fail("no answer");
+  };
+  Result<Inquiry> there = ask(host, route, Channel::kUrgent, hello, rest);
+  return there && there->prospect.runs_vm;
+}
+
+// While a VMM or a keeper is left, the move's notice shows whether the VM was handed over.
+std::optional<Record> find_move_without_ledger(const Host& host, const VmmSession& vmm) {
+  const std::vector moves = moves_of(vmm.name(), host.history->of_vm(vmm.name()));
+  const ownership::Move* open = ownership::find_open_departure(moves);
+  if (open == nullptr || vmm::may_be_present(host.config.local.vmm_socket, open->vmm)) return {};
+  std::optional<v1::Migration> saved = host.history->find(to_string(open->id));
+  if (!saved || saved->memory_bytes() != Layout(vmm.memory().shapes()).bytes()) return {};
+  auto where = parse_host_port(saved->ask_at(), 0);
+  if (!where) return {};
+  auto [address, port] = *where;
+  return Record{.id = open->id,
+                .peer = std::string_view(open->peer),
+                .address = std::string_view(address),
+                .urgent_port = port};
+}
+
 }  // namespace
 
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
@@ -102,18 +134,16 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 
 Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   if (vmm.incoming() || vmm.gone() || vmm.is_managed() || vmm.has_brought_ledger()) return {};
+  if (std::optional<Record> open = find_move_without_ledger(host, vmm)) {
+    if (!runs_at_destination(host, *open, vmm)) return {};
+    return fail(Error::Kind::kRefused,
+                "{0} has been handed over to {1} and runs there, so it would run twice; see "
+                "`pageferry status {2}` there, and if it cannot go on, end its VMM there first",
+                vmm.name(), open->peer.view(), to_string(open->id));
+  }
   std::span shapes = vmm.memory().shapes();
   std::optional<Record> move = host.departures.find(vmm.name(), shapes);
-  if (!move) return {};
-  const wire::Hello hello{.id = draw_random<MigrationId>(),
-                          .vm = std::string_view(vmm.name()),
-                          .shapes = {shapes.begin(), shapes.end()},
-                          .purpose = wire::Purpose::kDryRun};
-  auto rest = [deadline = now() + kPatienceOfABoot](Instant) {
-    return now() < deadline ? Result<>() : fail("no answer");
-  };
-  Result<Inquiry> there = ask(host, *move, Channel::kUrgent, hello, rest);
-  if (!there || !there->prospect.runs_vm) return {};
+  if (!move || !runs_at_destination(host, *move, vmm)) return {};
   host.departures.note(vmm.name(), shapes, *move);
   return fail(Error::Kind::kRefused,
               "{} has moved to {} and runs there, so it would run twice; stop whatever restarts "

@@ -19,9 +19,9 @@ struct Inquiry {
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
                         const Traits& traits = {});
 
-// Fails if `vmm` would boot a VM that has lately moved from here, and its destination says that it
-// runs there: a supervisor may have restarted it. No answer refuses nothing, since that host may be
-// why the VM is being booted.
+// Fails if `vmm` would boot a VM that has lately moved from here, or whose move has lost its
+// ledger, and its destination says that it runs there: a supervisor may have restarted it. No
+// answer refuses nothing, since that host may be why the VM is being booted.
 Result<> check_has_not_just_left(Host& host, const VmmSession& vmm);
 
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is

@@ -112,4 +112,14 @@ bool is_before_pause(const Move& saved, std::span<const Record> under_way) {
   });
 }
 
+const Move* find_open_departure(std::span<const Move> moves) {
+  auto latest = std::ranges::max_element(moves, {}, &Move::place);
+  if (latest == moves.end() || latest->role != Role::kSource || latest->has_ended()) return nullptr;
+  return &*latest;
+}
+
+bool has_taken_vm_in(const Record& under_way) {
+  return under_way.role == Role::kDestination && under_way.stage == Stage::kHandedOver;
+}
+
 }  // namespace pageferry::ownership

@@ -35,6 +35,22 @@ TEST(Staleness, ButNotItsOwnVmmNorOneThatLeavesNorAnEarlierMove) {
   EXPECT_FALSE(has_run_since(copy, {.boot_is_noted = true}));
 }
 
+TEST(Staleness, ABootAsksOnlyAfterTheLatestMoveIfThatLedAwayAndIsOpen) {
+  auto asks = [](const std::vector<Move>& moves) { return find_open_departure(moves) != nullptr; };
+  EXPECT_TRUE(asks({paused(kSource)}));
+  EXPECT_TRUE(asks({later(kSource), ended(paused(kDestination), Outcome::kCompleted)}));
+  EXPECT_FALSE(asks({}));
+  EXPECT_FALSE(asks({paused(kDestination)}));
+  EXPECT_FALSE(asks({ended(paused(kSource), Outcome::kUnknown)}));
+  EXPECT_FALSE(asks({paused(kSource), later(kDestination)}));
+}
+
+TEST(Staleness, ADestinationHasTheVmFromTheHandoverUnlessItIsLost) {
+  EXPECT_TRUE(has_taken_vm_in(attempt_at(Stage::kHandedOver)));
+  EXPECT_FALSE(has_taken_vm_in(attempt_at(Stage::kPaused)));
+  EXPECT_FALSE(has_taken_vm_in(attempt_at(Stage::kLost)));
+}
+
 TEST(Staleness, AMoveThatHasOnlyBegunHereRefusesAnOrderAndEndsNoCopy) {
   Move arriving = later(kDestination);
   EXPECT_TRUE(check_may_revive(paused(kSource), {.history = {arriving}}, {}));
