@@ -11,8 +11,8 @@ from qemu.versions import QEMU
 from relay import Relay
 from rig import RigError, wait_until
 from staging import SMALL, Staged, restart
-from support import assert_healthy, assert_runs_on
-from test_fence import end
+from support import assert_healthy, assert_runs_on, spec
+from test_fence import end, moved
 from test_last_word import stall
 from test_libvirt import booted, switched_over
 from test_second_attempt import await_the_question, kill
@@ -152,6 +152,42 @@ def test_a_supervisor_that_keeps_trying_is_refused_after_the_move_too(rig, a, b,
         assert a.wait(move.id).outcome == "completed"
         assert_is_refused(rig, move, "has moved to b and runs there")
         assert_healthy(move.arriving)
+
+
+def test_and_after_its_agent_has_restarted(rig, a, b):
+    (vm := rig.vm(SMALL)).boot(a)
+    there = moved(vm, a, b)
+    a.kill()
+    restart(a)
+    with pytest.raises(RigError, match="has moved to b and runs there"):
+        rig.vm(SMALL, name=vm.name).boot(a)
+    end(rig.vm(spec("32MiB", "4KiB"), name=vm.name).boot(a))
+    kill(there, b)
+    assert_runs_on(rig.vm(SMALL, name=vm.name).boot(a))
+
+
+def test_and_after_a_reboot_that_came_before_the_moves_end(rig, a, b):
+    with Staged(rig, a, b) as move:
+        lose_the_ledger(move.reach("finish"), "the host reboots")
+        move.go_on()
+        wait_until(lambda: a.status(move.id).outcome == "completed", "the source to have asked")
+        assert_is_refused(rig, move, "has moved to b and runs there")
+
+
+@pytest.mark.xfail(reason="the source has nobody to ask", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("then", ["the VM moves on", "the source reboots"])
+def test_and_whatever_follows_the_move(rig, a, b, then):
+    (vm := rig.vm(SMALL)).boot(a)
+    moved(vm, a, b)
+    if then == "the VM moves on":
+        moved(vm, b, rig.host("c"))
+    else:
+        a.kill()
+        shutil.rmtree(f"{a.vmm_socket}.left")
+        a.start()
+    with contextlib.suppress(RigError):
+        rig.vm(SMALL, name=vm.name).boot(a)
+    assert not a.vms()
 
 
 @pytest.mark.parametrize("destination", ["has shut it down", "is down", "does not answer"])

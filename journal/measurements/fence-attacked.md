@@ -21,7 +21,7 @@ Each was reproduced, and each cure was checked by the same tester.
 | A stale copy runs | One host cannot lock the storage | It did not read the mark either | Cured |
 | A false document | Storage hangs before the pause. The VM runs on, but the move stays open until the storage is back | The resume waits behind the pause | The document says so now |
 | Runs twice, without a fence | After the handover the source's VMM and keeper both die, or the host reboots, and the VM is booted there | Nothing is left that shows where the VM lives | [Cured after this test](../bugs/ownership/restart-after-the-handover.md), where the destination answers. A first cure was taken back, since it kept a VM down that both hosts had lost |
-| Runs twice, without a fence | A supervisor keeps trying after the move, until the VM moves on to a third host or the source's agent restarts | The source asks only the first destination, and remembers that only while it runs | Open |
+| Runs twice, without a fence | A supervisor keeps trying after the move, until the VM moves on to a third host or the source's agent restarts | The source asks only the first destination, and remembers that only while it runs | The restart was cured after this test. The rest is [a known issue](../../docs/known-issues.md) |
 | A copy runs on a changed disk | In the pause, the image is used by a plain QEMU, by the released adapter, under another name, by hot-plug, or for a paused revert to a snapshot | None of them leaves a mark | [A known issue](../../docs/known-issues.md). The second applies to every host that has yet to be upgraded. The hot-plug was cured after this test |
 
 ## What held

@@ -35,6 +35,7 @@ pageferry_library(agent
     migration/comparer.cc
     migration/connection.cc
     migration/debriefs.cc
+    migration/departure_note.cc
     migration/dial.cc
     migration/fillers.cc
     migration/farewells.cc

@@ -18,6 +18,11 @@ A refusal until an operator's word was considered, and would have refused the fa
 **Fourth bug.** A notice is void once the keeper has died as well, or the host has rebooted. To refuse by the agent's open record instead was tried, and refused the rightful boot after both hosts' VMMs had died.
 So the agent asks the destination of such a record too, and a destination counts a VM in postcopy as running while its VMM lives. That VM will never get the rest of its memory, but its vCPUs and devices can write the disks until they fault.
 
-**What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if the destination is silent or has sent the VM on, and its own agent forgets the move when it restarts. A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+**Fifth bug.** An agent forgot a completed move's address when it restarted, since the history keeps that only while a move is open. A link beside the socket now has it. To keep `ask_at` in the ended record would have made an agent of 7d03e6b5, after a rollback, ask again and rewrite the ending.
+
+**What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if the destination is silent, and that cannot be fixed.
+Two more cases could be, and have a test that is expected to fail. A reboot takes the link, so the history needs a field for the address. And a destination that has sent the VM on says only that it does not run there.
+To refuse for that would stop the failover after the third host's crash, and it cannot ask on by itself, since one thread answers all its callers. So its answer has to name the next host, for the source to ask, with a limit on the hops.
+A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
 
 **Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "agent/host/host_facts.h"
+#include "agent/migration/departure_note.h"
 #include "agent/migration/dial.h"
 #include "agent/observing/status.h"
 #include "core/ownership/staleness.h"
@@ -95,20 +96,24 @@ bool runs_at_destination(const Host& host, const Record& route, const VmmSession
   return there && there->prospect.runs_vm;
 }
 
+// One with other memory is another VM, whatever its name.
+std::optional<Record> route_of(const std::optional<v1::Migration>& move, const VmmSession& vmm) {
+  if (!move || move->memory_bytes() != Layout(vmm.memory().shapes()).bytes()) return {};
+  auto where = parse_host_port(move->ask_at(), 0);
+  if (!where) return {};
+  auto [address, port] = *where;
+  return Record{.id = id_in(move->id()),
+                .peer = std::string_view(move->peer()),
+                .address = std::string_view(address),
+                .urgent_port = port};
+}
+
 // While a VMM or a keeper is left, the move's notice shows whether the VM was handed over.
 std::optional<Record> find_move_without_ledger(const Host& host, const VmmSession& vmm) {
   const std::vector moves = moves_of(vmm.name(), host.history->of_vm(vmm.name()));
   const ownership::Move* open = ownership::find_open_departure(moves);
   if (open == nullptr || vmm::may_be_present(host.config.local.vmm_socket, open->vmm)) return {};
-  std::optional<v1::Migration> saved = host.history->find(to_string(open->id));
-  if (!saved || saved->memory_bytes() != Layout(vmm.memory().shapes()).bytes()) return {};
-  auto where = parse_host_port(saved->ask_at(), 0);
-  if (!where) return {};
-  auto [address, port] = *where;
-  return Record{.id = open->id,
-                .peer = std::string_view(open->peer),
-                .address = std::string_view(address),
-                .urgent_port = port};
+  return route_of(host.history->find(to_string(open->id)), vmm);
 }
 
 }  // namespace
@@ -143,7 +148,9 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   }
   std::span shapes = vmm.memory().shapes();
   std::optional<Record> move = host.departures.find(vmm.name(), shapes);
+  if (!move) move = route_of(departure_note::read(host, vmm.name()), vmm);
   if (!move || !runs_at_destination(host, *move, vmm)) return {};
+  departure_note::renew(host, vmm.name());
   host.departures.note(vmm.name(), shapes, *move);
   return fail(Error::Kind::kRefused,
               "{} has moved to {} and runs there, so it would run twice; stop whatever restarts "
