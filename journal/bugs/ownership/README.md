@@ -4,10 +4,10 @@
 
 | bug | state |
 | --- | --- |
-| [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | open |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
+| [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
 | [`abandon` destroyed a VM that was handed over and whole](abandon-of-a-whole-vm.md) | fixed |
