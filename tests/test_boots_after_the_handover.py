@@ -166,6 +166,18 @@ def test_and_after_its_agent_has_restarted(rig, a, b):
     assert_runs_on(rig.vm(SMALL, name=vm.name).boot(a))
 
 
+def test_a_vm_that_was_rightly_booted_since_attaches_to_the_next_agent(rig, a, b):
+    (vm := rig.vm(SMALL)).boot(a)
+    end(moved(vm, a, b))
+    wait_until(lambda: not b.vms(), "the VMM to go")
+    booted_again = rig.vm(SMALL, name=vm.name).boot(a)
+    rig.vm(spec("32MiB", "4KiB"), name=vm.name).boot(b)
+    a.kill()
+    a.start()
+    wait_until(lambda: vm.name in a.vms(), "the VMM to attach")
+    assert_runs_on(booted_again)
+
+
 def test_and_after_a_reboot_that_came_before_the_moves_end(rig, a, b):
     with Staged(rig, a, b) as move:
         lose_the_ledger(move.reach("finish"), "the host reboots")

@@ -149,7 +149,11 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
   std::span shapes = vmm.memory().shapes();
   std::optional<Record> move = host.departures.find(vmm.name(), shapes);
   if (!move) move = route_of(departure_note::read(host, vmm.name()), vmm);
-  if (!move || !runs_at_destination(host, *move, vmm)) return {};
+  if (!move) return {};
+  if (!runs_at_destination(host, *move, vmm)) {
+    departure_note::forget(host, vmm.name());  // Or the next agent would ask about this VMM again.
+    return {};
+  }
   departure_note::renew(host, vmm.name());
   host.departures.note(vmm.name(), shapes, *move);
   return fail(Error::Kind::kRefused,

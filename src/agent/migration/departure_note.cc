@@ -54,4 +54,6 @@ void renew(const Host& host, const std::string& vm) {
   ::utimensat(AT_FDCWD, (folder_of(host) / vm).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
+void forget(const Host& host, const std::string& vm) { ::unlink((folder_of(host) / vm).c_str()); }
+
 }  // namespace pageferry::departure_note

@@ -15,5 +15,6 @@ void write(const Host& host, const v1::Migration& completed);
 // Nothing once it is older than Departures::kLately.
 std::optional<v1::Migration> read(const Host& host, const std::string& vm);
 void renew(const Host& host, const std::string& vm);
+void forget(const Host& host, const std::string& vm);
 
 }  // namespace pageferry::departure_note
