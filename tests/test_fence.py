@@ -194,6 +194,7 @@ def test_nor_a_true_take_over(rig, storage, a, b):
         end(move.leaving)
         words = "take-over", move.id, "--source-is-powered-off"
         wait_until(lambda: b.cli(*words).returncode == 0, "the take-over", every=0.3)
+        move.arriving.wait("resumed")
         assert_healthy(move.arriving)
 
 

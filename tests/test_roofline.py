@@ -34,6 +34,7 @@ def test_a_window_leaves_out_the_slow_start_and_end_of_a_transfer():
 
 
 @pytest.mark.heavy
+@pytest.mark.own_cores
 def test_the_trial_prints_every_stage_and_every_rate():
     try:
         versions.program("10", PROGRAMS)

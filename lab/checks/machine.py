@@ -15,7 +15,7 @@ _IDLE_JOBS_AT_ONCE = 8
 _SEATS_PER_CORE = 4
 _MOST_CORES_OF_A_JOB = 4
 # Tests work in bursts, so a part of the cores is left to the idle lane.
-_BUSY_SHARE = 0.75
+_BUSY_SHARE = 0.5
 _GIB_PER_JOB = 3
 
 

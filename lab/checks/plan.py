@@ -207,4 +207,6 @@ def soaks(build: Build, costs: Costs) -> Iterator[Job]:
         command = [sys.executable, "-m", "soak", "--keep={folder}", *words]
         cost = costs.of(f"soak/{run.name}", Cost(60, 2))
         job = build.job(f"soak/{run.label}", command, shlex.join(["soak", *words]), cost)
+        if run.name == "chaos-packets":  # As the tests with such a link are.
+            job = job._replace(lane=Lane.OWN)
         yield _simulated(job, has_long_seeds=bool(build.sanitize)) if is_simulated else job

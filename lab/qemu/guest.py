@@ -52,9 +52,12 @@ class Machine:
         run = [self._rig.programs / "pageferry", "run", "--name", self.name]
         run = shlex.join(map(str, [*self._site.inside, *run]))
         qemu, log = shlex.join(command or self.command), shlex.quote(str(self.log))
-        qemu += ' -qmp "unix:$PAGEFERRY_VMM_SOCKET.qmp,server=on,wait=off"' * with_monitor
+        # A QEMU removes its socket as it exits, which may be after the next one has started.
+        own = "$PAGEFERRY_VMM_SOCKET.$$"
+        link = f'ln -sf "{own}" "$PAGEFERRY_VMM_SOCKET.qmp"\n' * with_monitor
+        qemu += f' -qmp "unix:{own},server=on,wait=off"' * with_monitor
         write_script(
-            self._site.scripts / self.name, f'exec {run} $INCOMING -- {qemu} "$@" 2>>{log}'
+            self._site.scripts / self.name, f'{link}exec {run} $INCOMING -- {qemu} "$@" 2>>{log}'
         )
 
     def monitor_socket(self, host):

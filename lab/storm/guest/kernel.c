@@ -7,6 +7,7 @@
 enum { kSpurious = 0xf0, kSend = 0x300, kTimer = 0x320, kCount = 0x380, kDivide = 0x3e0 };
 // A nap begins with an invalid instruction, since some KVMs take no `int` from user mode.
 enum { kNapVector = 6, kWakeVector = 0x20, kVectors };
+enum { kPeriodic = 1 << 17 };
 enum { kCode64 = 0x18, kSegments = 7 };  // As in boot.S.
 enum { kKvmClockMsr = 0x4b564d01, kKvmClockFlags = 29, kGuestStopped = 2 };
 
@@ -61,7 +62,9 @@ __attribute__((target("general-regs-only"))) void vcpu_prepare(uint64_t index) {
 
   APIC(kSpurious) = 0x1ff;
   APIC(kDivide) = 0xb;  // KVM then counts nanoseconds.
-  APIC(kTimer) = kWakeVector;
+  // A move can come between `sti` and `hlt`, and cost that nap its wake. The first vCPU wakes the
+  // others, so its own timer repeats.
+  APIC(kTimer) = kWakeVector | (index == 0 ? kPeriodic : 0);
   if (index == 0) __asm__ volatile("wrmsr" : : "c"(kKvmClockMsr), "a"(CONTROL_ADDRESS | 1), "d"(0));
 }
 
