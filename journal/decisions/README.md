@@ -94,3 +94,10 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [link-at-100-gbit](link-at-100-gbit.md): making the proxy carry 100 Gbit, and telling when it cannot.
 - [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
+
+## Built, and not merged yet
+Each has its commits in a patch beside it.
+- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
+- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
+- [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
+- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.

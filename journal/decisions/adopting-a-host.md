@@ -41,3 +41,10 @@ so the text is edited, parsed again, and kept only if exactly the wanted value h
 - `pageferry run -- qemu-system-x86_64` would have preloaded the adapter into the emulator. It now goes straight to QEMU.
 - `/usr/bin/kvm` is a link to the path, and QEMU reads its own name, so that is passed on.
 - libvirt's hook kept the XML only of domains that name `pageferry-qemu`. It now follows the link.
+
+## Known gaps
+None has a test.
+- `adopt` restarts libvirtd without looking for moves that are under way. The guide says to choose a quiet moment.
+- After `--undo`, the hook keeps no XML of domains that still run on pageferry.
+- `check` does not notice that Nova's `cpu_dedicated_set` has changed since.
+- `--json adopt` prints no final result, and a QEMU user other than `libvirt-qemu` is not put in the group `pageferry-vm`.

@@ -3,8 +3,8 @@
 **Problem.** A whole `.ci/run` took 2,713 s on 32 cores, so changes were handed in without one. It ran four stages in turn: lint, model and fuzzers;
 both sanitizers; the tests; the soak. Each began with a build, during which no test ran, and ended with most cores idle.
 
-**Choice.** All of it is one run of CTest, whose jobs have three [lanes](../../lab/checks/README.md): tests that share 24 cores, tests that have 8 of
-their own, and work under `SCHED_IDLE` that takes what both leave. No test was dropped from any stage.
+**Choice.** All of it is one run of CTest, whose jobs have three [lanes](../../lab/checks/README.md): tests that share the cores, work under
+`SCHED_IDLE` that takes what they leave, and last, alone, the tests that need cores of their own. No test was dropped from any stage.
 
 ## Where the minutes went before
 Measured on 7d03e6b5, on a machine that other builds and tests kept over 95% busy. So the times are too long, and only their shares count.
@@ -27,13 +27,48 @@ kinds of work now run at once.
 | The builds with AddressSanitizer and ThreadSanitizer | 4,417 and 3,162 s of CPU |
 | The simulator's fixed seeds and planted bugs, with 4 workers | 922 s of CPU |
 
+## Whole runs
+On 32 cores. Other builds ran beside the first two, under `SCHED_IDLE`.
+
+| run | lanes | compiler's cache | time | what failed |
+| --- | --- | --- | --- | --- |
+| b80a7bd9 | 18 busy cores of 24, by guessed costs, and 8 set aside | empty | 2,172 s, of which the host stole 7% | Four of the 69 jobs on the cores set aside. Two tests were wrong, and one job was killed by mistake |
+| aca5f2bb | 20 busy cores of 32, by measured costs, and the sensitive tests last | full | stopped after ten minutes | Five of 203 jobs |
+RUN3
+
+The first took 41,000 s of CPU, which is 21 minutes of 32 cores. So 20 minutes are out of reach with an empty cache, whatever the order.
+
+| part of the first run | CPU, s | from and to, s after the first build |
+| --- | --- | --- |
+| The builds: AddressSanitizer, ThreadSanitizer, the last release, the fuzzers | 5,853, 2,594, 1,226, 387 | 0 to 1,688, one after another |
+| System tests: plain, AddressSanitizer, ThreadSanitizer | 11,573, 3,349, 8,701 | 0 to 1,725 |
+| clang-tidy | 3,822 | 1,688 to 1,891, mostly alone |
+| The model | 1,077 | 0 to 751 |
+| Unit tests, the simulator and the soak | 2,710 | 0 to 1,766 |
+
+**Wrong guess: that eight cores set aside are a test's own.** Idle work ran on them, and libvirt gives its QEMUs every core, whatever `taskset` says. A fault's p99 there was 67 ms against a limit of 5.
+We did not separate those causes from the kernel's shared locks or the host's. The sensitive tests keep under half a core busy each, so giving them the whole machine at the end costs a few minutes, and the others gain eight cores.
+
+**Wrong guess: that measured costs are safe to fill the machine by.** They were measured on crowded cores, where a test keeps fewer busy. The second run started more guests at once, and a load of over 100 found these:
+
+| job | cause | cure |
+| --- | --- | --- |
+| Chaos over packets, seed 7002 | Its lanes were reset for 120 s, and the move never paused. We take it that the link was starved | It goes last |
+| The roofline's trial | A stage had no samples | It goes last |
+| `chaos qemu`, seed 495619514 | A QEMU's monitor could not be reached. By reading, its predecessor removes that socket if it exits late. A replay passed before the cure | Each QEMU has its own socket |
+| The storm's small benchmark | The guest obeyed no order after a completed move. We infer that the move came between `sti` and `hlt`, whose shadow QEMU does not carry, and used up a one-shot timer. A lost interrupt of ours is not ruled out | The timer of its first vCPU repeats |
+| `test_nor_a_true_take_over` | It asked the guest before that had resumed | It waits |
+
+Only half of the cores are now planned for.
+
 ## Options
 | option | what became of it |
 | --- | --- |
 | pytest-xdist, with a scheduler of our own | Not built. One pytest has one build's programs, and knows nothing of builds that must come first |
 | A CTest job for each system test | pytest takes 0.6 s of CPU to start, and there are over 4,000 cases. So a job has up to 40 s of one file's tests |
 | One job for each core | Not run. Costliest first would put 24 Linux guests on 24 cores at the start, and leave two thirds of them idle later. So a job takes seats for the cores that it was seen to keep busy, in quarters |
-| Any eight cores for a sensitive test, as they come free | CTest fills each free seat at once with a smaller job, so the large one would wait until the end. The eight are set aside for good |
+| Any eight cores for a sensitive test, as they come free | CTest fills each free seat at once with a smaller job, so the large one would wait until the end |
+| Eight cores set aside for those tests | Built, and failed: see [the whole runs](#whole-runs) |
 | Linux guests and chaos on cores of their own | They need over 6,000 s, more than those cores have. They keep about one core busy, and the shared lane gives them that |
 | Precompiled headers | 0 to 40% of a file's time, in five samples: 9.4 to 9.6 s, 6.8 to 4.9, 10.7 to 8.2, 5.2 to 3.2 and 8.4 to 6.7. Left out |
 | `-O0` or `-O1` | Nothing. The compiler's front end takes three quarters of the time |
