@@ -28,13 +28,13 @@ kinds of work now run at once.
 | The simulator's fixed seeds and planted bugs, with 4 workers | 922 s of CPU |
 
 ## Whole runs
-On 32 cores. Other builds ran beside the first two, under `SCHED_IDLE`.
+On 32 cores. Other work ran beside the first two, and beside the first minutes of the third. Today's lanes have not been timed with an empty cache.
 
 | run | lanes | compiler's cache | time | what failed |
 | --- | --- | --- | --- | --- |
 | b80a7bd9 | 18 busy cores of 24, by guessed costs, and 8 set aside | empty | 2,172 s, of which the host stole 7% | Four of the 69 jobs on the cores set aside. Two tests were wrong, and one job was killed by mistake |
 | aca5f2bb | 20 busy cores of 32, by measured costs, and the sensitive tests last | full | stopped after ten minutes | Five of 203 jobs |
-RUN3
+| ccb35d5a | 16 busy cores of 32, and the sensitive tests last | full | **1,477 s**, of which the host stole 3% | Nothing. The sensitive tests took the last 122 s |
 
 The first took 41,000 s of CPU, which is 21 minutes of 32 cores. So 20 minutes are out of reach with an empty cache, whatever the order.
 
@@ -59,7 +59,8 @@ We did not separate those causes from the kernel's shared locks or the host's. T
 | The storm's small benchmark | The guest obeyed no order after a completed move. We infer that the move came between `sti` and `hlt`, whose shadow QEMU does not carry, and used up a one-shot timer. A lost interrupt of ours is not ruled out | The timer of its first vCPU repeats |
 | `test_nor_a_true_take_over` | It asked the guest before that had resumed | It waits |
 
-Only half of the cores are now planned for.
+Only half of the cores are now planned for. A reviewer, who only read these changes, found each assertion as strict and no limit or seed changed. But fault tests now meet less load from their neighbours,
+and the repeating timer changes that benchmark's guest, so that it would hide a wake which a move had really lost.
 
 ## Options
 | option | what became of it |

@@ -20,6 +20,7 @@ So the agent asks the destination of such a record too, and a destination counts
 
 **Fifth bug.** An agent forgot a completed move's address when it restarted, since the history keeps that only while a move is open. A link beside the socket now has it. To keep `ask_at` in the ended record would have made an agent of 7d03e6b5, after a rollback, ask again and rewrite the ending.
 A tester then found that the link outlived a rightful boot, so the next agent turned that running VMM away while a namesake ran at the destination. Such a boot now removes it.
+By reading, that goes too far: it is also removed when the destination is only silent, and before the boot is admitted. The next agent then lets a supervisor in although the destination answers. It should go only on a clear "no", after the VMM has attached. This is open, and has no test.
 
 **What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if the destination is silent, and that cannot be fixed.
 Two more cases could be, and have a test that is expected to fail. A reboot takes the link, so the history needs a field for the address. And a destination that has sent the VM on says only that it does not run there.
