@@ -32,6 +32,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Serving faults in postcopy
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
+- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
@@ -98,6 +99,5 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Built, and not merged yet
 Each has its commits in a patch beside it.
 - [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
-- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
 - [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.

@@ -1,7 +1,5 @@
 # A fault path that does not collapse
 
-**This work is not merged yet.** It ends the collapse, and still misses both scenarios' musts. The names below are those of its patches.
-
 **Problem.** With 300 vCPUs the fault p99 was 70 to 100 ms on thin-storm and 30 ms on small-page-storm, while the link was a third busy.
 In order of arrival, the p99 is about N × max(b / rate, c) + 0.7 ms, where N vCPUs wait, a page lacks b bytes, and c is whatever a fault costs that cannot
 be done side by side. c was 42 µs, and 5 ms needs under 14. Traces of a prototype had shown how it then feeds on itself:
@@ -109,5 +107,4 @@ Rescues in the middle of a storm were played at three moments each. This is the 
 6. In a storm `explain` had lost the source's events of some slow faults, and left 70% of small-page-storm's unexplained.
 
 ## The code
-[fault-storms.patch](fault-storms.patch) has the commits, which `git am -3` applies to ccb35d5a. Delete it when they are merged.
 [fault-storms-trial.patch](fault-storms-trial.patch) adds the switches with which single changes were timed.
