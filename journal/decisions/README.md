@@ -26,6 +26,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
+- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
@@ -98,6 +99,5 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Built, and not merged yet
 Each has its commits in a patch beside it.
-- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
 - [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.
