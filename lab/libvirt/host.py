@@ -263,6 +263,15 @@ class LibvirtHost:
         pairs = (line.split(":", 1) for line in lines if ":" in line)
         return {key: int(value) if value.strip().isdigit() else value for key, value in pairs}
 
+    def has_job(self, domain: str) -> bool:
+        """Unlike job(), also at a migration's destination, which gives no statistics meanwhile."""
+        try:
+            return bool(self.job(domain)["Job type"])
+        except VirshError as error:
+            if "available only on the source host" not in str(error):
+                raise
+            return True
+
     def watch_events(self):
         """Returns a function that gives all that `virsh event` has printed since this call."""
         log = self._rig.directory / f"{self.name}-events.log"

@@ -35,7 +35,6 @@ pageferry_library(agent
     migration/comparer.cc
     migration/connection.cc
     migration/debriefs.cc
-    migration/departure_note.cc
     migration/dial.cc
     migration/fillers.cc
     migration/farewells.cc
@@ -52,6 +51,7 @@ pageferry_library(agent
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc
+    dry_run/whereabouts.cc
     api/api_server.cc
     libvirt/attempts.cc
     libvirt/domains.cc

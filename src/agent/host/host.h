@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "agent/config/config.h"
-#include "agent/host/departures.h"
 #include "agent/host/history.h"
 #include "agent/host/host_facts.h"
 #include "agent/host/launcher.h"
@@ -96,7 +95,6 @@ struct Host {
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};
-  Departures departures;
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
   Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;
