@@ -37,6 +37,7 @@ pageferry_library(agent
     migration/debriefs.cc
     migration/dial.cc
     migration/fillers.cc
+    migration/flood_guard.cc
     migration/farewells.cc
     migration/keeper.cc
     migration/leaving_vm.cc
@@ -110,6 +111,7 @@ pageferry_test(agent
     migration/probes_test.cc
     migration/connection_test.cc
     migration/fillers_test.cc
+    migration/flood_guard_test.cc
     migration/ledger_file_test.cc
     migration/steering_test.cc
     dry_run/inquiry_test.cc
