@@ -69,6 +69,15 @@ def test_they_still_move_one_that_needs_qemus_own_migration(cloud):
     domain.audit()
 
 
+def test_the_packaged_mover_moves_no_instance_behind_novas_back(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    booted(cloud)
+    alpha.virsh("metadata", "db1", NOVA, "--key", "nova", "--set", "<instance/>")
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 10 and "only Nova may move it" in said.stdout
+    assert alpha.state("db1").startswith("running") and not beta.state("db1")
+
+
 def test_the_packaged_order_refuses_a_managers_domain_and_precopy_goes_on(cloud):
     alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.postcopy_command": ORDER})
     domain = booted(cloud)

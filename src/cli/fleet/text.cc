@@ -34,6 +34,7 @@ std::string state_of(const v1::HostStatus& host) {
 std::string trouble_of(const v1::HostStatus& host) {
   if (host.silent()) return "";
   if (!host.unaccounted().empty()) return host.unaccounted();
+  if (host.has_awaits_nova()) return host.awaits_nova();
   if (!host.disk_problem().empty() || host.expects().empty()) return host.disk_problem();
   return "it expects " + host.expects();
 }
@@ -58,7 +59,9 @@ std::string departures_of(const v1::HostStatus& host) {
   if (host.departures().empty()) return "";
   std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "STATE"}};
   for (const v1::Departure& vm : host.departures()) {
-    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm)});
+    bool is_open = vm.placed_by_nova() && vm.to().empty() && !is_homeless(vm);
+    rows.push_back(
+        {"", vm.vm(), format_size(vm.bytes()), is_open ? "Nova's choice" : vm.to(), state_of(vm)});
   }
   return align(rows);
 }
