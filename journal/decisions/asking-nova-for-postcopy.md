@@ -1,7 +1,5 @@
 # Asking Nova for postcopy
 
-**Not merged yet.** The command, its guide and a demo on a real Nova are written, but that demo has not passed from end to end.
-
 **Problem.** Only Nova may order an instance's postcopy: one that it did not know of once ended with the VM running twice.
 Its own timer orders it in mid-pass, or by default never. So the agent has to call Nova's force-complete, and each of
 thousands of compute hosts holds a credential for that.
@@ -16,7 +14,7 @@ A unit reads it as root, so the agent, which faces the network, can only name an
 | The role `admin`, with access rules | Works, and was our first choice. Nova's other calls, Neutron, Glance and Placement answered 401. But **Keystone listed its users and role assignments**: it does not apply access rules to itself |
 | A role of its own in Nova's `context_is_admin`, with access rules | Chosen. It forced the postcopy of another project's instance. The same other calls got 401, and Keystone's two got 403 |
 
-The script is curl and jq, in three calls. It took 2 s on a machine with a load of over 100.
+It makes three calls. As a script of curl and jq it took 2 s on a machine with a load of over 100. It now shares [the planner's client](draining-through-nova.md).
 
 ## A race that a short postcopy meets
 In the first drain, the instance that needed postcopy ended in `ERROR`, though it ran at its destination and Nova's record said so.
@@ -45,6 +43,3 @@ All were on a machine that other work kept busy, at idle priority, with guests o
 | 5 | Spoilt by running the guide's commands by hand beside it. The chosen credential was then tried there: `pageferry postcopy` had Nova switch the database over, and it ended active at its destination |
 
 No run has reached the checks of commits and connections, or compared the client's longest wait with QEMU's.
-
-## The code
-[asking-nova-for-postcopy.patch](asking-nova-for-postcopy.patch) has the commits, which `git am -3` applies to ccb35d5a. Delete it when they are merged.
