@@ -62,6 +62,7 @@ pageferry_library(agent
     libvirt/libvirtd.cc
     libvirt/order_file.cc libvirt/ordered_move.cc
     libvirt/postcopy_orders.cc
+    libvirt/verdicts.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
     membership/planner_call.cc

@@ -40,12 +40,6 @@ Result<v1::Prediction> Dispatcher::dry_run(const v1::DryRunRequest& request,
   PF_TRY(roster_.check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(roster_.under_way().size()));
   Vm vm = PF_TRY(host_.vms.find_running(name));
-  if (vm->is_managed()) {
-    return fail(kRefused,
-                "the move of {} cannot be predicted: its manager, such as libvirt, chooses how it "
-                "goes, and starts the VMM at the destination only then",
-                name);
-  }
   PF_TRY(check_is_not_left_paused(vm));
 
   // It makes way for a real migration, and does not keep the memory of a VM that has gone.

@@ -12,6 +12,7 @@ constexpr Duration kPatience = 5s;
 
 Result<> check_fit(const wire::Prospect& prospect) {
   if (!prospect.obstacle.view().empty()) return fail("{}", prospect.obstacle.view());
+  if (prospect.launches) return fail("no VMM waits for it there; its own log may say why");
   for (const wire::Prospect::Pool& pool : prospect.pools) {
     if (pool.free_bytes >= pool.needed_bytes) continue;
     return fail("it has {} free in pages of {}, and needs {}", format_size(pool.free_bytes),

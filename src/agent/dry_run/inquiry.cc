@@ -101,9 +101,11 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                             const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
+  // A manager starts the VMM itself. An agent of version 8 would take that for leave to begin.
+  bool would_be_started =
+      hello.ticket == Ticket{} ? !host.config.launcher.command.empty() : hello.version > 8;
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
-                                      !host.config.launcher.command.empty() &&
-                                      hello.ticket == Ticket{}};
+                                      would_be_started};
   prospect.runs_vm = host.vms.runs(hello.vm.view());
   if (auto left = find_departure(host, hello.vm.view(), hello.shapes))
     prospect.went_to = {std::string_view(left->peer()), std::string_view(left->ask_at())};

@@ -52,7 +52,7 @@ class Departure final : public Job {
   Result<> steer();
   void follow_phase();
   Instant remind_of_completion();
-  Result<> ask_agent();
+  Result<> ask_agent(const vmm::Verdict& verdict);
   void do_without_agent();
   // Has QEMU's own migration take over, if that uses TLS or the operator has allowed it without.
   // Otherwise the move fails: whoever can reset a port must not get to read the VM's memory.

@@ -53,7 +53,7 @@ class Dialogue {
   void handle_own_reply(const Json& reply);
   void handle_postcopy_refused(const std::string& why);
   Instant ask_for_blockers();
-  void handle_blockers(const Json& reasons);
+  void handle_blockers(const Json& report);
   // Null unless the latest migration was on pageferry.
   Job* job();
 

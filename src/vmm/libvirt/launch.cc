@@ -19,11 +19,11 @@ constexpr const char* kOrders = "PAGEFERRY_LIBVIRT_ORDERS";
 
 // Nothing would be there to keep QEMU's own migration from sending memory in the clear.
 Result<> exec_without_proxy(std::vector<std::string> command, std::string_view why) {
-  if (::access(kPermissionFile, F_OK) != 0) {
+  if (::access(vmm::kPermissionFile, F_OK) != 0) {
     return fail(
         "the domain was not started, since only QEMU's own migration could move it: {}. Mend that, "
         "name QEMU itself as the emulator, or allow it by creating {}",
-        why, kPermissionFile);
+        why, vmm::kPermissionFile);
   }
   qemu::say({"only QEMU's own migration can move this domain: ", why});
   return qemu::exec(std::move(command));

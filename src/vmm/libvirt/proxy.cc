@@ -32,7 +32,7 @@ class Proxy final : private Domain {
       : listener_(orders.domain.listener),
         qemu_socket_(orders.libvirt_monitor),
         teller_(orders.domain.name),
-        vm_(orders.domain, Fd(orders.adapter_monitor)),
+        vm_(orders.domain, Fd(orders.adapter_monitor), teller_),
         dialogue_(*this, orders.domain.incoming) {}
 
   // Returns when QEMU has closed its monitor.
@@ -57,11 +57,9 @@ class Proxy final : private Domain {
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
   std::string resolve(const std::string& address) override { return first_address_of(address); }
-  Result<> check_definition() override { return vm_.check_definition(); }
-  bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
-  Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
-    return vm_.prepare_to_leave(may_use_postcopy);
-  }
+  vmm::Verdict judge() override { return vm_.judge(); }
+  bool may_fall_back_in_the_clear() override { return ::access(vmm::kPermissionFile, F_OK) == 0; }
+  Result<uint64_t> prepare_to_leave() override { return vm_.prepare_to_leave(); }
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
   bool is_placeholder(const std::string& uri) override;

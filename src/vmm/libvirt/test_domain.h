@@ -63,7 +63,7 @@ class TestDomain : private Domain {
   // How the world answers.
   Json qemus_reply = success();
   std::optional<std::string> peer = "10.0.0.2";
-  Result<> definition;
+  vmm::Verdict verdict{vmm::Verdict::Way::kPageferry};
   bool is_permitted = false;
   Result<> movable;
   Result<> agent;
@@ -122,9 +122,9 @@ class TestDomain : private Domain {
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
   std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
-  Result<> check_definition() override { return definition; }
+  vmm::Verdict judge() override { return verdict; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
-  Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
+  Result<uint64_t> prepare_to_leave() override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
     return ++progress.request;

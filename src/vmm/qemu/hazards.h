@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,10 @@ Result<> check_type(std::string_view type);
 
 // Checks the driver of a block node.
 Result<> check_block_driver(std::string_view driver);
+
+// Why QEMU itself would refuse any migration, by its answer to `query-migrate`. Empty if it would
+// not.
+std::string blockers_in(const nlohmann::json& report);
 
 // Checks a command line, program first. This catches the usual spellings before QEMU has opened
 // anything. The adapter has the last word, since it asks QEMU what was really built.

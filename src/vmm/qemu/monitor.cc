@@ -31,6 +31,7 @@ class Monitor::Inbox {
   int fd() const { return socket_.get(); }
   bool has_seen_a_job_or_an_unplug() const { return has_seen_a_job_ || has_seen_an_unplug_; }
   bool has_seen_an_unplug() const { return has_seen_an_unplug_; }
+  Changes& changes() { return changes_; }
 
   void read_until_closed() {
     Result<> read;
@@ -82,6 +83,8 @@ class Monitor::Inbox {
   Result<> handle_line(std::string_view line) {
     if (line.contains(R"("event": "BLOCK_JOB_)")) has_seen_a_job_ = true;
     if (line.contains(R"("event": "DEVICE_DELETED")")) has_seen_an_unplug_ = true;
+    if (line.contains(R"("event": "DEVICE_DELETED")") || line.contains(R"("event": "JOB_)"))
+      changes_.note();
     // A guest decides how fast events come, so those of no use are not even parsed.
     if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
     Json message = Json::parse(line, nullptr, false);
@@ -100,6 +103,7 @@ class Monitor::Inbox {
   std::string unread_;
   std::atomic<bool> has_seen_a_job_ = false;
   std::atomic<bool> has_seen_an_unplug_ = false;
+  Changes changes_;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   Result<> open_ PF_GUARDED_BY(mutex_);
@@ -118,6 +122,8 @@ Result<Monitor> Monitor::open(Fd socket) {
 bool Monitor::has_seen_a_job_or_an_unplug() const { return inbox_->has_seen_a_job_or_an_unplug(); }
 
 bool Monitor::has_seen_an_unplug() const { return inbox_->has_seen_an_unplug(); }
+
+Changes& Monitor::changes() { return inbox_->changes(); }
 
 void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
 
