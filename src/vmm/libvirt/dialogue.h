@@ -27,6 +27,7 @@ class Dialogue {
 
   void handle_progress(const Progress& progress);
   void handle_resumed();
+  bool is_parallel() const { return preferences_.is_parallel(); }
   void handle_stream();
   void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.

@@ -62,8 +62,8 @@ class Domain {
   // Whether libvirt restores an image of await-domain's, which holds no VM, from this URI.
   virtual bool is_placeholder(const std::string& uri) = 0;
   // Tells the agent that the VM may come, and listens at "host:port", if any, in QEMU's place. If
-  // the source sends anything there, Dialogue::handle_stream() is called. Discards are held off
-  // until finish().
+  // the source's QEMU begins a stream there, Dialogue::handle_stream() is called. Discards are held
+  // off until finish().
   virtual Result<> await_vm(const std::optional<std::string>& address) = 0;
   // The agent has begun.
   virtual void prepare_to_load() = 0;
@@ -74,6 +74,10 @@ class Domain {
   virtual Result<> take_disks() = 0;
   // Undoes await_vm(), and sends the source's connection to QEMU with this line.
   virtual void give_stream_to_qemu(std::string_view line) = 0;
+  // The same for a stream that is parallel, in two steps. The first undoes await_vm(), but keeps
+  // the listener beyond finish(). The second is as MigrationPort::replace_listener().
+  virtual void keep_listener() = 0;
+  virtual Result<> give_listener_to_qemu(uint16_t qemus_port) = 0;
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
 

@@ -69,6 +69,8 @@ class Proxy final : private Domain {
   void restore_settings() override { vm_.restore_settings(); }
   Result<> take_disks() override { return vm_.take_disks(); }
   void give_stream_to_qemu(std::string_view line) override;
+  void keep_listener() override;
+  Result<> give_listener_to_qemu(uint16_t qemus_port) override;
   void adopt_vm() override { vm_.adopt_vm(); }
   bool follow_memory() override { return vm_.follow_memory(); }
   void finish() override;
@@ -80,6 +82,7 @@ class Proxy final : private Domain {
   bool is_called_ = false;  // libvirt waits at the listener.
   Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
+  std::optional<MigrationPort> kept_port_;
   Fd connection_;  // libvirt's, to the other QEMU.
   qemu::Teller teller_;
   ManagedVm vm_;
@@ -121,7 +124,11 @@ bool Proxy::take_turn() {
   wait_for(fds, deadline);
   is_called_ = !libvirt_ && fds[0].revents != 0;
   qemu_.flush();
-  if (fds[1].revents != 0 && (connection_ = port_->advance())) {
+  // libvirt makes no connection for a parallel move, so any is QEMU's.
+  if (fds[1].revents != 0 && dialogue_.is_parallel()) {
+    dialogue_.handle_stream();
+    port_.reset();
+  } else if (fds[1].revents != 0 && (connection_ = port_->advance())) {
     port_.reset();
     dialogue_.handle_stream();
   }
@@ -179,6 +186,16 @@ Result<> Proxy::await_vm(const std::optional<std::string>& address) {
 void Proxy::give_stream_to_qemu(std::string_view line) {
   vm_.stop_waiting();
   qemu_.send(line, std::move(connection_));
+}
+
+void Proxy::keep_listener() {
+  vm_.stop_waiting();
+  kept_port_ = std::exchange(port_, {});
+}
+
+Result<> Proxy::give_listener_to_qemu(uint16_t qemus_port) {
+  std::optional<MigrationPort> port = std::exchange(kept_port_, {});
+  return port ? port->replace_listener(qemus_port) : Result<>();
 }
 
 void Proxy::finish() {

@@ -147,6 +147,8 @@ class TestDomain : private Domain {
     return disks;
   }
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
+  void keep_listener() override {}
+  Result<> give_listener_to_qemu(uint16_t /*qemus_port*/) override { return {}; }
   void adopt_vm() override { is_adopted = true; }
   bool follow_memory() override { return true; }
   void finish() override { is_prepared = may_pause = false; }
