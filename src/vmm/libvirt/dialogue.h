@@ -14,8 +14,10 @@ class Dialogue {
   // The id of the question that it puts to QEMU now and then.
   static constexpr const char* kBlockersId = "pageferry-blockers";
 
-  // `incoming` is whether QEMU waits for a VM.
-  Dialogue(Domain& domain, bool incoming) : domain_(domain), incoming_(incoming) {}
+  // `incoming` is whether QEMU waits for a VM. With `shares_memory`, the emulator has shared the
+  // domain's memory, and what is plugged in has to be shared too.
+  Dialogue(Domain& domain, bool incoming, bool shares_memory = false)
+      : domain_(domain), shares_memory_(shares_memory), incoming_(incoming) {}
 
   // Like QEMU, it takes one command at a time. libvirt may connect, or send a line, only while this
   // is true. So a libvirtd that restarts learns what has come of the last command of the one
@@ -59,6 +61,7 @@ class Dialogue {
   Job* job();
 
   Domain& domain_;
+  const bool shares_memory_;
   bool incoming_;  // And neither kind of migration has begun.
   bool arrives_natively_ = false;
   std::string why_native_;      // Of the latest migration, unless `departure_` knows.

@@ -8,6 +8,7 @@
 
 #include "os/reboot_notice.h"
 #include "vmm/libvirt/domain.h"
+#include "vmm/libvirt/sharing.h"
 #include "vmm/move_notice.h"
 #include "vmm/qemu/safety.h"
 #include "vmm/qemu/teller.h"
@@ -44,12 +45,14 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
     return exec_without_proxy(std::move(command), found.error().message);
   }
 
+  bool has_shared = share_memory(command, shares_small_pages());
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
-  qemu::preload(adapter, kOrders,
-                fmt::format("{} {} {:d} {} {} {}", domain->name, domain->ticket, domain->incoming,
-                            domain->listener, for_libvirt.ours.get(), for_adapter.ours.get()));
+  qemu::preload(
+      adapter, kOrders,
+      fmt::format("{} {} {:d} {} {} {} {:d}", domain->name, domain->ticket, domain->incoming,
+                  domain->listener, for_libvirt.ours.get(), for_adapter.ours.get(), has_shared));
   return qemu::exec(std::move(command));
 }
 
@@ -58,7 +61,7 @@ std::optional<Orders> take_orders() {
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
   if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor)) {
+        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory)) {
     return {};
   }
   for (int fd : {domain.listener, orders.libvirt_monitor, orders.adapter_monitor}) {

@@ -33,7 +33,7 @@ class Proxy final : private Domain {
         qemu_socket_(orders.libvirt_monitor),
         teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor), teller_),
-        dialogue_(*this, orders.domain.incoming) {}
+        dialogue_(*this, orders.domain.incoming, orders.has_shared_memory) {}
 
   // Returns when QEMU has closed its monitor.
   void run();

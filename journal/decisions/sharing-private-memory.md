@@ -1,0 +1,15 @@
+# The emulator shares private memory
+
+**Problem.** Every ordinary flavour has private memory, which no agent can reach, so each went by QEMU's own migration.
+
+**Choice.** `pageferry-qemu` changes the backends on libvirt's command line, and the proxy those that are plugged in later. Names and sizes stay, so QEMU's stream is the same, and a plain QEMU takes the domain. On machine types before 4.0 a file's block has another name, so the emulator turns that off.
+It changes nothing unless all of the domain's memory can be shared, and nothing else rules pageferry out. It never shares a named file, which the guest would then write to.
+
+Huge pages are shared unasked: QEMU's file for them has no name, and KSM and THP do not apply. Small pages are shared only on a host that has a tmpfs for them.
+
+**A wrong guess.** The first design gave small pages a memfd, turned on by an empty file, and left transparent huge pages to `shmem_enabled`. But QEMU does not align a memfd: in six starts of 7.2 and 10.0 it lay 4 KiB short of a 2 MiB boundary every time, so no setting could map it by huge pages.
+Only `memory-backend-file` takes `align`. A tmpfs of our own also has its own `huge=`, so the rest of the host is left alone. One that has a size is passed over, since a guest that filled it would crash.
+
+**Clear text.** Such a domain used to fall back unasked. It is now under the rule like any that pageferry can carry, or the network could force its fallback.
+
+**What it costs.** [This script](sharing-private-memory.sh) measures KSM and THP. It needs a machine of its own, and has not been run yet.
