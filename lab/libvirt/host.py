@@ -158,13 +158,24 @@ class LibvirtHost:
         subprocess.run([*inside, "mount", "--bind", file, path], check=True)
 
     def set_up_migration_tls(self):
-        """Gives QEMU the agent's certificate, for `virsh migrate --tls`."""
-        ca, certificate, key = (self.agent.config[f"tls.{k}"] for k in ("ca", "certificate", "key"))
-        files = {"ca-cert": ca}
+        """Gives QEMU a certificate for `virsh migrate --tls`. QEMU 10.0 takes none of ours."""
+        pki = self._cloud.storage / "pki"
+        if not pki.exists():
+            pki.mkdir()
+            make = "openssl req -config /dev/null -x509 -newkey ec -pkeyopt group:P-256 -nodes"
+            names = ",".join(f"DNS:{host.name}" for host in self._cloud.members)
+            for name, more in (
+                ("ca", "basicConstraints=CA:true"),
+                ("host", f"subjectAltName={names} -CA ca-cert -CAkey ca-key"),
+            ):
+                files = f"-subj /CN={name} -keyout {name}-key -out {name}-cert"
+                command = f"{make} {files} -addext {more}".split()
+                subprocess.run(command, cwd=pki, check=True, capture_output=True)
+        files = {"ca-cert": "ca-cert"}
         for side in ("server", "client"):
-            files |= {f"{side}-cert": certificate, f"{side}-key": key}
+            files |= {f"{side}-cert": "host-cert", f"{side}-key": "host-key"}
         for name, file in files.items():
-            shutil.copyfile(file, self.folder / f"etc/libvirt/pki/{name}.pem")
+            shutil.copyfile(pki / file, self.folder / f"etc/libvirt/pki/{name}.pem")
 
     # libvirtd and its QEMUs.
 
