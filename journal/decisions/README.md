@@ -70,6 +70,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.
 - [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
+- [verdicts](verdicts.md): the adapter says how its VM would move, by the function that the move goes by.
+- [more-kinds](more-kinds.md): plugged DIMMs, odd sizes, more devices, and `--parallel`.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.

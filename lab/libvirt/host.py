@@ -152,6 +152,14 @@ class LibvirtHost:
     def allow_cleartext_fallback(self):
         (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()
 
+    def share_small_pages(self):
+        """As docs/support.md has it, without a new folder on this machine."""
+        script = """mount -t tmpfs -o mode=755 none /var/lib
+            mount --mkdir --bind /run/pageferry/lib /var/lib/libvirt
+            mount --mkdir -t tmpfs -o size=0,huge=always,mode=1733 none /var/lib/pageferry-memory"""
+        inside = ["nsenter", "-t", str(self._init), "--mount"]
+        subprocess.run([*inside, "sh", "-ec", script], check=True)
+
     def replace_file(self, path, file):
         """The daemons here, and their QEMUs, find that file at `path`."""
         inside = ["nsenter", "-t", str(self._init), "--mount"]
