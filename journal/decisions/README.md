@@ -72,6 +72,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
 - [verdicts](verdicts.md): the adapter says how its VM would move, by the function that the move goes by.
 - [more-kinds](more-kinds.md): plugged DIMMs, odd sizes, more devices, and `--parallel`.
+- [unknown-qemus](unknown-qemus.md): their dirty log is tried in another process, and every move verifies it.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.

@@ -77,6 +77,7 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   v1::MigrateRequest request;
   request.set_destination(join_host_port(orders.destination, host_.config.link.urgent_port));
   request.set_bulk_port(host_.config.link.bulk_port);
+  request.set_verify(orders.has(PAGEFERRY_VERIFY));
   request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
   Record record = PF_TRY(record_for(request));
   record.ticket = PF_TRY(host_.ticket_of(*vm, record));
@@ -100,6 +101,7 @@ Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, cons
     (*file)->ledger().marks().follows_cancelled = previous_if_cancelled(vm);
     // From here on the migration outlives this agent.
     vm->begin(*std::move(copy));
+    if (record.verify != 0 && vm->has_dirty_log()) vm->say_it_verifies();
     auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);
     roster_.run(migration);
     return migration;

@@ -38,7 +38,8 @@ struct Verdict {
   };
 
   Way way = Way::kUnknown;
-  std::string why;  // As in an error, a second sentence may say what to do.
+  std::string why;      // As in an error, a second sentence may say what to do.
+  bool verify = false;  // Its dirty log is used only by a move that verifies.
 
   bool operator==(const Verdict&) const = default;
 };

@@ -71,6 +71,7 @@ class Departure final : public Job {
   Json arguments_;  // Of libvirt's `migrate`.
   std::string destination_;
   uint64_t request_ = 0;
+  bool verifies_ = false;
   bool starts_postcopy_ = false;
   bool wants_vm_ = false;
   bool asks_for_vm_ = false;  // Unless all of it has been offered.

@@ -63,6 +63,7 @@ class ManagedVm final : private qemu::Manager {
   std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;
+  const qemu::LogTrust trust_ = qemu::find_trust_in_log();
   qemu::Gate gate_;
   qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
   std::future<void> background_;  // It has the next three to itself.
