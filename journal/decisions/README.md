@@ -11,6 +11,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
 - [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
 - [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
+- [own-tls-records](own-tls-records.md): sealing records without OpenSSL, the size of sends, and streaming stores.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
