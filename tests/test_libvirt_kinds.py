@@ -56,7 +56,6 @@ class Kind:
     options: str = ""
     emulator: str = EMULATOR
     plugged: str = ""
-    only_on: str = ""  # A version of libvirt.
 
 
 KINDS = {
@@ -66,12 +65,10 @@ KINDS = {
     "private-huge": Kind("pageferry", backing=HUGE),
     "grown": Kind("pageferry", size=SLOTS, plugged=DIMM),
     "private-huge-grown": Kind("pageferry", backing=HUGE, size=SLOTS, plugged=DIMM),
-    "igb": Kind("pageferry", devices=card("igb"), only_on="11"),
+    "igb": Kind("pageferry", devices=card("igb")),
     "megasas": Kind("postcopy_only", "megasas", devices=MEGASAS),
     "private": Kind("qemu", "is private", backing=""),
-    "odd-size": Kind(
-        "qemu", "whole number", backing=HUGE, size="<memory unit='MiB'>17</memory>", only_on="9"
-    ),
+    "odd-size": Kind("qemu", "whole number", backing=HUGE, size="<memory unit='MiB'>17</memory>"),
     "vhost-user": Kind("qemu", "vhost-user", devices=VHOST_USER),
     "another-emulator": Kind("qemu", "not started by pageferry-qemu", emulator=NATIVE),
     "lsi": Kind("cannot_move", "controller is busy", devices=ON_LSI),
@@ -79,17 +76,17 @@ KINDS = {
 }
 
 
-@pytest.fixture(params=["9", "11"])
-def libvirt(request):
-    return request.param
+# These go otherwise from QEMU 8 on.
+NEWER_KINDS = "grown", "private-huge", "igb"
 
 
 @pytest.fixture
-def cloud(rig, libvirt):
+def cloud(rig, request):
     if not rig.reserve(2 * MiB, 96 * MiB):
         pytest.skip("this machine has too few huge pages")
+    is_newer = getattr(request, "param", "") == "newer"
     try:
-        return Cloud(rig, packages=versions.newer_libvirt(rig.programs) if libvirt == "11" else "")
+        return Cloud(rig, packages=versions.newer_libvirt(rig.programs) if is_newer else "")
     except versions.NoSuchQemu as error:
         pytest.skip(str(error))
 
@@ -145,12 +142,17 @@ def serve_a_disk(cloud, host):
     socket.chmod(0o666)
 
 
-def test_each_kind_moves_as_its_verdict_says(cloud, libvirt):
+@pytest.mark.parametrize(
+    "cloud, names", [("usual", KINDS), ("newer", NEWER_KINDS)], ["cloud"], ids=["usual", "newer"]
+)
+def test_each_kind_moves_as_its_verdict_says(cloud, names):
     alpha, beta = hosts = cloud.hosts("alpha", "beta")
     for host in hosts:
         serve_a_disk(cloud, host)
+    # Each of these is a kind only in some versions of QEMU.
+    left_out = ("odd-size", "nvme") if cloud.packages else ("igb",)
     for name, kind in KINDS.items():
-        if kind.only_on not in ("", libvirt):
+        if name not in names or name in left_out:
             continue
         domain = start(cloud, alpha, name, kind)
         verdict = await_verdict(alpha, name, kind.verdict)
@@ -198,6 +200,7 @@ def test_memory_that_the_emulator_shares_goes_to_a_host_without_pageferry_and_ba
         beta.virsh("destroy", name)
 
 
+@pytest.mark.parametrize("cloud", ["usual", "newer"], indirect=True)
 def test_a_parallel_move_is_carried_and_can_still_fall_back(cloud):
     alpha, beta = hosts = cloud.hosts("alpha", "beta")
     domain = start(cloud, alpha, "db1", KINDS["shared"])

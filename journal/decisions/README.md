@@ -74,6 +74,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [verdicts](verdicts.md): the adapter says how its VM would move, by the function that the move goes by.
 - [more-kinds](more-kinds.md): plugged DIMMs, odd sizes, more devices, and `--parallel`.
 - [unknown-qemus](unknown-qemus.md): their dirty log is tried in another process, and every move verifies it.
+- [sharing-private-memory](sharing-private-memory.md): the emulator shares huge pages unasked, and small ones on a tmpfs of the host's.
+- [huge-tmpfs](huge-tmpfs.md): a VM gets its transparent huge pages back once it has arrived.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
