@@ -375,6 +375,9 @@ def test_check_and_run_find_the_real_qemu(rig, a):
     found = findings()
     assert found["adoption"]["level"] == "ok"
     assert f"{QEMU}.distrib is QEMU " in found["QEMU"]["detail"]
+    assert "Nova" not in found["libvirt"]["detail"]
+    host.write(NOVA_CONF, "[compute]\ncpu_dedicated_set = 0-255\n")
+    assert "cores that Nova dedicates" in findings()["libvirt"]["detail"]
     # QEMU goes by the name that it is called by.
     assert host.attempt("kvm -no-such-option").stderr.startswith("kvm: ")
 

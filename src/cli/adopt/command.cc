@@ -33,21 +33,6 @@ struct Plan {
   void add(const Steps& more) { steps.insert(steps.end(), more.begin(), more.end()); }
 };
 
-template <typename T>
-Result<T> about(const fs::path& file, Result<T> result) {
-  if (result) return result;
-  return fail(result.error().kind, "{}: {}", file.native(), result.error().message);
-}
-
-std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
-  std::vector<fs::path> files;
-  std::error_code missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
-    if (entry.path().extension() == extension) files.push_back(entry);
-  }
-  return files;
-}
-
 std::vector<fs::path> files_of_domains(const Options& options, std::string_view extension) {
   return files_in(load_config(options.config).value_or(Config()).libvirt.run_dir, extension);
 }
@@ -89,18 +74,13 @@ Result<Config> config_of(std::string_view text) {
   return load_config(fmt::format("/proc/self/fd/{}", file.get()));
 }
 
-Result<Cores> cores_in(const fs::path& file, Result<Cores> (*parse)(std::string_view)) {
-  return about(file, parse(PF_TRY(read_text(file))));
+Result<Cores> cores_in(const fs::path& file) {
+  return about(file, parse_cores(PF_TRY(read_text(file))));
 }
 
 // The value that threads.cpus should get, or "" if it is right as it is.
 Result<std::string> choose_cores(const Config& config) {
-  Cores dedicated;
-  for (const char* folder :
-       {"/etc/nova", "/etc/nova/nova.conf.d", "/etc/nova/nova-compute.conf.d"}) {
-    for (const fs::path& file : files_in(folder, ".conf"))
-      dedicated.merge(PF_TRY(cores_in(file, dedicated_by_nova)));
-  }
+  Cores dedicated = PF_TRY(read_novas_cores());
   auto is_dedicated = [&](unsigned core) { return dedicated.contains(core); };
   if (std::ranges::any_of(config.threads.cpus, is_dedicated)) {
     return fail(kRefused, "threads.cpus has some of cores {}, which Nova dedicates to VMs",
@@ -108,8 +88,8 @@ Result<std::string> choose_cores(const Config& config) {
   }
   // An operator may have isolated cores for the agent itself.
   if (!config.threads.cpus.empty()) return "";
-  dedicated.merge(PF_TRY(cores_in("/sys/devices/system/cpu/isolated", parse_cores)));
-  Cores others = PF_TRY(cores_in("/sys/devices/system/cpu/online", parse_cores));
+  dedicated.merge(PF_TRY(cores_in("/sys/devices/system/cpu/isolated")));
+  Cores others = PF_TRY(cores_in("/sys/devices/system/cpu/online"));
   if (std::erase_if(others, is_dedicated) == 0) return "";
   if (others.empty())
     return fail(kRefused, "all cores are dedicated to VMs. Leave some for the host and the agent");
