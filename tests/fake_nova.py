@@ -39,6 +39,7 @@ class FakeNova(contextlib.AbstractContextManager):
     def __init__(self):
         self.services, self.servers, self.migrations, self.spoilt = {}, {}, {}, {}
         self.changes, self.token, self._why_not = [], "token-7c1", {}
+        self.rules = None
         self._server = HTTPServer(("127.0.0.1", 0), _Handler)
         self._server.nova, self.url = self, f"http://127.0.0.1:{self._server.server_port}"
         threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
@@ -102,7 +103,8 @@ class FakeNova(contextlib.AbstractContextManager):
             return 401, {"error": {"message": "who?"}}
         places = [("public", "east", "x"), ("internal", "west", "y"), ("internal", "east", "east/")]
         endpoints = [dict(interface=a, region=b, url=f"{self.url}/{c}") for a, b, c in places]
-        return 201, {"token": {"catalog": [{"type": "compute", "endpoints": endpoints}]}}
+        token = dict(catalog=[{"type": "compute", "endpoints": endpoints}])
+        return 201, {"token": token | {"application_credential": {"access_rules": self.rules}}}
 
     def _answer_for_server(self, its_id, path, body):
         server = self.servers[its_id]

@@ -69,7 +69,10 @@ def test_a_drain_has_nova_empty_the_host_and_waits_until_nova_has_finished(cloud
     nova.spoilt = {"PUT": (403, {"forbidden": {"message": "Policy does not allow it"}})}
     cloud.await_drain_saying("403 Policy does not allow it")
     assert not nova.changes
-    nova.spoilt, nova.token = {}, "the-first-has-expired"
+    nova.rules, nova.token, nova.spoilt = [{"service": "compute"}], "the-first-has-expired", {}
+    cloud.await_drain_saying("has access rules")
+    assert not nova.moving()
+    nova.rules, nova.token = None, "so-has-the-second"
     cloud.await_move()
     nova.end_move(cloud.instance, at="a", why_not="No valid host was found.")
     cloud.await_drain_saying("No valid host was found.")

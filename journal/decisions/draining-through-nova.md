@@ -14,6 +14,17 @@ destination, and grants a reboot as before, once Nova has also finished.
 | The operator's command calls Nova | A rollout lasts a day, and outlives that command |
 | A shell script that the planner runs | It would need five verbs and a format for its answers. The hosts' force-complete was such a script, of curl and jq, and now shares the planner's client |
 
+## The credential: a wrong guess
+We first gave the planner the hosts' role, with access rules for its four calls. The mock was content. The real Nova was not:
+
+| access rules | result |
+| --- | --- |
+| Nova's four | 400 for the list of instances. Nova asks Neutron for their security groups, with the caller's token |
+| And Neutron's list of ports | The list came, and the host was disabled. **The move that we asked for then left its instance in `ERROR`**, still running at the source: Nova had called Neutron again in our name |
+
+Nova passes that token on at every step, so one rule too few may strike after the handover. The planner therefore has what an operator has,
+an administrator's credential, and asks for no move if Keystone says that it has access rules. That is one more reason to keep it off the hosts.
+
 ## Nothing new is stored
 Nova keeps both facts that a new planner needs. A service that we disabled has our `disabled_reason`, so one that an operator
 disabled is never enabled. One that Nova disabled by itself (`AUTO: `) is taken over, or Nova would enable it when libvirtd is back.

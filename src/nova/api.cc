@@ -69,6 +69,7 @@ std::string refusal_in(const httplib::Response& answer) {
   std::string message;
   for (const Json& inner : Json::parse(answer.body, nullptr, false))
     message += text_in(inner, "message");
+  std::ranges::replace(message, '\n', ' ');
   return fmt::format("{} {}", answer.status,
                      (message.empty() ? answer.reason : message).substr(0, kMostReasonBytes));
 }
@@ -123,7 +124,9 @@ Result<> Api::log_in() {
   if (answer.status / 100 != 2) return fail("Keystone answered {}", refusal_in(answer));
 
   const Json body = Json::parse(answer.body, nullptr, false);
-  std::set<std::string> urls = urls_of_nova(member(member(body, "token"), "catalog"), credential);
+  const Json& token = member(body, "token");
+  has_access_rules_ = !member(member(token, "application_credential"), "access_rules").empty();
+  std::set<std::string> urls = urls_of_nova(member(token, "catalog"), credential);
   if (urls.size() != 1 || !is_url(*urls.begin())) {
     return fail(
         "Keystone's catalog does not have exactly one such Nova. Set region or interface in {}",

@@ -28,6 +28,9 @@ class Api {
   Result<Json> post(const std::string& path, const Json& body) { return call("POST", path, body); }
   Result<Json> put(const std::string& path, const Json& body) { return call("PUT", path, body); }
 
+  // As of the latest login.
+  bool has_access_rules() const { return has_access_rules_; }
+
  private:
   explicit Api(std::filesystem::path credential) : credential_(std::move(credential)) {}
 
@@ -37,6 +40,7 @@ class Api {
   std::filesystem::path credential_;
   std::string token_;
   std::string url_;
+  bool has_access_rules_ = false;
 };
 
 }  // namespace pageferry::nova

@@ -141,6 +141,9 @@ Result<std::vector<NovaInstance>> NovaCourier::list_instances(const std::string&
 }
 
 Result<> NovaCourier::start_move(const std::string& instance) {
+  // Nova goes on to call Neutron and Cinder with our token.
+  if (api_.has_access_rules())
+    return fail("nova.credential has access rules, and Nova would leave the instance in ERROR");
   PF_TRY(check_in_office());
   PF_TRY(api_.post(path_of(instance) + "/action",
                    {{"os-migrateLive", {{"host", nullptr}, {"block_migration", "auto"}}}}));
