@@ -59,6 +59,8 @@ class Domain {
   // If the saved VM stays after all, it stays paused until libvirt's `cont`.
   virtual void leave_running_to_libvirt() = 0;
 
+  // Whether it is an instance of OpenStack's.
+  virtual bool is_novas() = 0;
   // Whether libvirt restores an image of await-domain's, which holds no VM, from this URI.
   virtual bool is_placeholder(const std::string& uri) = 0;
   // Tells the agent that the VM may come, and listens at "host:port", if any, in QEMU's place. If

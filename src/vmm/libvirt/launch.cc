@@ -49,10 +49,10 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
-  qemu::preload(
-      adapter, kOrders,
-      fmt::format("{} {} {:d} {} {} {} {:d}", domain->name, domain->ticket, domain->incoming,
-                  domain->listener, for_libvirt.ours.get(), for_adapter.ours.get(), has_shared));
+  qemu::preload(adapter, kOrders,
+                fmt::format("{} {} {:d} {} {} {} {:d} {:d}", domain->name, domain->ticket,
+                            domain->incoming, domain->listener, for_libvirt.ours.get(),
+                            for_adapter.ours.get(), has_shared, domain->is_novas));
   return qemu::exec(std::move(command));
 }
 
@@ -61,7 +61,8 @@ std::optional<Orders> take_orders() {
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
   if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory)) {
+        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory >>
+        domain.is_novas)) {
     return {};
   }
   for (int fd : {domain.listener, orders.libvirt_monitor, orders.adapter_monitor}) {

@@ -30,6 +30,7 @@ class Proxy final : private Domain {
  public:
   explicit Proxy(const Orders& orders)
       : listener_(orders.domain.listener),
+        is_novas_(orders.domain.is_novas),
         qemu_socket_(orders.libvirt_monitor),
         teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor), teller_),
@@ -62,6 +63,7 @@ class Proxy final : private Domain {
   Result<uint64_t> prepare_to_leave() override { return vm_.prepare_to_leave(); }
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
+  bool is_novas() override { return is_novas_; }
   bool is_placeholder(const std::string& uri) override;
   Result<> await_vm(const std::optional<std::string>& address) override;
   void prepare_to_load() override { vm_.prepare_to_load(); }
@@ -76,6 +78,7 @@ class Proxy final : private Domain {
   void finish() override;
 
   const Fd listener_;
+  const bool is_novas_;
   const int qemu_socket_;
   LineSocket qemu_{Fd(qemu_socket_)};
   std::optional<LineSocket> libvirt_;

@@ -68,6 +68,7 @@ class TestDomain : private Domain {
   Result<> movable;
   Result<> agent;
   Result<> disks;
+  bool has_nova = false;
   bool pause_has_begun = false;
 
   // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
@@ -133,6 +134,7 @@ class TestDomain : private Domain {
     may_pause = pause_has_begun;
     return !pause_has_begun;
   }
+  bool is_novas() override { return has_nova; }
   bool is_placeholder(const std::string& uri) override { return uri == "fd:placeholder"; }
   Result<> await_vm(const std::optional<std::string>& /*address*/) override {
     is_prepared = movable.has_value();
