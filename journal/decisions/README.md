@@ -79,6 +79,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
+- [settings-for-domains](settings-for-domains.md): a host's cap on postcopy only holds the order back, and a move is verified only if it has time.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 
 ## The fleet
