@@ -254,6 +254,14 @@ def test_every_view_has_the_verdicts(rig):
     assert dry_run("shared", "--verify")[0] == 5
     assert not alpha.agent.migrations() and not beta.agent.vms()
 
+    def rehearse():
+        said = operate("drain", "alpha", "--dry-run")
+        rows = "shared .* pageferry", "megasas .* postcopy only", "private .* QEMU's own"
+        rows += ("lsi .* cannot move +stays: .*controller is busy",)
+        return all(re.search(row, said.stdout) for row in rows) and said
+
+    assert wait_until(rehearse, "the planner to hear of all", every=0.2).returncode == 13
+
     alpha.allow_cleartext_fallback()
     assert "by QEMU's own migration" in dry_run("lsi")[1]
     assert "controller is busy" in moved(domains["lsi"], alpha, beta).why_native()
