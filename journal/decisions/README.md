@@ -104,6 +104,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
 - [link-at-100-gbit](link-at-100-gbit.md): making the proxy carry 100 Gbit, and telling when it cannot.
 - [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
+- [turns](turns.md): VMs that share a link go one heavy writer at a time, and a rollout is judged by its guests' stall.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
 
 ## Built, and not merged yet
