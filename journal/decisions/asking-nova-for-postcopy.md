@@ -28,11 +28,21 @@ In the first drain, the instance that needed postcopy ended in `ERROR`, though i
 
 Neutron was starved of CPU, and took seconds for a call. By Nova's source, a move without postcopy makes the same two calls,
 whoever carries it, but we have not shown the error with QEMU's mover. A postcopy that lasts longer than Neutron's call would hide it, so
-a quick one makes it likelier. **Nothing is done about it yet.** Holding "completed" back from libvirt for a few seconds after
-a postcopy has begun would cost the guest nothing, and is the first thing to try.
+a quick one makes it likelier.
+
+| cure | |
+| --- | --- |
+| Hold "completed" back at the source | By libvirt's protocol that does nothing: the source has heard it before the handover, and waits for the destination |
+| Never tell the source's libvirt of postcopy | Nova would call once, but a long postcopy would run with its ports bound to the source |
+| Wait until Neutron has answered | A host cannot see that without a credential for every port |
+| Hold it back at the destination, until 10 s after the handover | Chosen, and only for a domain whose SMBIOS names OpenStack. Ten is about three times the slow call above |
+
+That narrows the race to a Neutron which takes over 10 s, and does not close it. The guest pays nothing. But libvirt's job stays open for those seconds,
+so a libvirtd or a nova-compute that dies in them still meets a move under way. One real move has been made so: it had 586 ms of postcopy, and
+ended active. That is one sample. The chaos has a fault that stalls Neutron, which has yet to be run with or without the cure.
 
 ## The runs so far
-All were on a machine that other work kept busy, at idle priority, with guests of 256 MiB under TCG. Their times say nothing about speed.
+All were on a machine that other work kept busy, the first five at idle priority and the rest on four cores with up to 60% of steal, with guests of 256 MiB under TCG. Their times say nothing about speed.
 
 | run | how it ended |
 | --- | --- |
@@ -41,5 +51,14 @@ All were on a machine that other work kept busy, at idle priority, with guests o
 | 3 | A shortcut that used the hosts again had cut the guests' network |
 | 4 | "No valid host" for the first move. Adopting restarts libvirtd, and Nova had the host disabled for 14 s. The demo now waits |
 | 5 | Spoilt by running the guide's commands by hand beside it. The chosen credential was then tried there: `pageferry postcopy` had Nova switch the database over, and it ended active at its destination |
+| 6 | The first with `pageferry drain`. [The planner's credential](draining-through-nova.md#the-credential-a-wrong-guess) was too narrow |
+| 7 | The planner had Nova disable the host and empty it in 2 minutes. pageferry carried all three, one by postcopy after 10 passes, and all ended active. The Redis client kept its connection and its writes. Then one guest counted 231,246 wrong reads: see below |
+| 8 | Stopped before its drain, to free the machine |
+| chaos | One move, which Nova's timeout aborted: the instance stayed, and passed its checks. Nova's log called that "End of file while reading data". The second never left precopy, since the trial's repacked packages lacked a library for `nova-force-complete`. Those of `./dev package` depend on it. Then it was stopped too |
 
-No run has reached the checks of commits and connections, or compared the client's longest wait with QEMU's.
+Runs 6 to 8 and the chaos had new programs in older packages, and did not go through `./dev`.
+
+**The wrong reads were the lab's.** The guest checks its whole disk, and Nova had grown that from 32 MiB to the flavour's 2 GiB, with zeros. A fresh instance said
+"wrong data" before any move. With a flavour whose disk has no size, the chaos's guest passed. But that noise would have hidden a real wrong read, so run 7 proves nothing on this.
+
+No run has reached the check of pgbench's commits or the reboot's grant, or compared the client's longest wait with QEMU's.
