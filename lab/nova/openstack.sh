@@ -157,15 +157,18 @@ controller)
   for s in api conductor scheduler; do run "nova-$s" "nova-$s" --config-file /etc/nova/nova.conf; done ;;
 compute)
   configure
+  # The kernel may lack what its rules against spoofing need, and it would then never plug a port.
+  ln -s /bin/true /usr/local/sbin/ebtables
   run neutron-agent neutron-linuxbridge-agent --config-file /etc/neutron/neutron.conf
   run nova-compute nova-compute --config-file=/etc/nova/{nova,nova-compute,lab}.conf ;;
 populate)
   . ~/openrc
   until [ "$(openstack hypervisor list -f value 2>/dev/null | wc -l)" = 2 ]; do nova-manage cell_v2 discover_hosts 2>/dev/null; done
+  # Any other size of disk would add zeros to a guest's, which it would count as wrong data.
   openstack >/dev/null <<END
 network create --share --provider-network-type flat --provider-physical-network net net
 subnet create --network net --no-dhcp --subnet-range 10.0.0.0/24 net
-flavor create --ram 256 --disk 2 --vcpus 2 --property hw:mem_page_size=2MB huge
+flavor create --ram 256 --disk 0 --vcpus 2 --property hw:mem_page_size=2MB huge
 END
   ;;
 native) # QEMU 7.2's own postcopy needs root, or a sysctl that is the whole machine's.
