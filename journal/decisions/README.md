@@ -16,10 +16,13 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
+- [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs.
+- [one-read](one-read.md): copy, fingerprint and tags in one loop, and zeros that are only read.
 - [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
+- [when-the-log-starts](when-the-log-starts.md): at once, where comparing all memory would be much of the move.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
