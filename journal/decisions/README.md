@@ -31,6 +31,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
 - [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
+- [what-is-left](what-is-left.md): levelling what pages lack in a lap, waiting for a manager's order, and comparing ahead of faults.
+- [one-rule](one-rule.md): precopy goes on while its passes shrink by a quarter in each trial.
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
