@@ -8,9 +8,9 @@ namespace pageferry {
 
 // The host's cap on the postcopy of one domain's move.
 //
-// Only a manager can order that postcopy, or give the move up. So the cap merely keeps the agent from
-// asking for the order, and has the guest slowed meanwhile. If that does not help, the guest is let
-// run again, and precopy goes on for as long as the manager lets it.
+// Only a manager can order that postcopy, or give the move up. So the cap merely keeps the agent
+// from asking for the order, and has the guest slowed meanwhile. If that does not help, the guest
+// is let run again, and precopy goes on for as long as the manager lets it.
 class DomainCap {
  public:
   explicit DomainCap(std::optional<Duration> most) : most_(most) {}
