@@ -114,4 +114,5 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Built, and not merged yet
 Each has its commits in a patch beside it.
-- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.
+- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a flood. Receipts gained nothing.
+- [staffing](staffing.md): waking only as many lanes as the link needs saved no CPU time, and was left out.
