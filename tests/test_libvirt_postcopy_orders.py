@@ -91,7 +91,10 @@ def test_libvirts_job_for_an_instance_of_novas_outlasts_a_short_postcopy(cloud):
         )
     )
     domain.boot(alpha)
-    move = test_libvirt.switched_over(domain, alpha, beta)
+    # Without a cap, the rest might cross in the pause.
+    move = test_libvirt.switched_over(domain, alpha, beta, "--postcopy-bandwidth", "1")
+    wait_until(lambda: beta.state("db1") == "running (post-copy)", "postcopy")
+    alpha.virsh("migrate-setspeed", "db1", test_libvirt.FLAT_OUT, "--postcopy")
     move.succeed()
     assert "so that Neutron" in beta.domain_log("db1")
     domain.audit()
