@@ -29,3 +29,14 @@ A peer of version 8 gets 64 blocks and a frame for each chunk.
 That check was written for batches of one chunk, whose send comes after its last look at the clock. In a batch of four, each chunk's send passed for a hold-up, and booked the whole batch again.
 Simulated, `fast-busy-2m` took 1.47 s for 0.67, and `fast-1g` 0.70 for 0.45. Each change had passed its own tests, and only the table of figures showed it.
 A chunk's last slice now has a usual time of its own, and they take 0.68 and 0.45 s.
+
+## On real processes
+There is one run each of `fast-busy-2m`, on a quiet machine with VAES, before that check came. It showed no gain.
+
+| | Gbit | faults | p99; slowest, ms | blackout ms | total s | CPU s | bulk ahead at p99, KiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| old batches, three reads | 47 | 4,849 | 4.85; 9.2 | 3 | 4.4 | 28.6/26.8 | 65 |
+| new batches, [one read](one-read.md) | 46 | 4,936 | 7.69; 9.1 | 3 | 4.5 | 27.8/27.0 | 69 |
+
+The link's queue was all but empty, and both agents used over seven of their eight cores. Our guess is that the rate was never settled, so that batches stayed small. No profile was taken.
+The rates of the first pass and of patches on four cores have yet to be measured.

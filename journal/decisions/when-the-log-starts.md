@@ -24,3 +24,5 @@ Comparing is reckoned at 3 GB/s for each thread of the hash pool. So a large VM 
 | Probe up to 1,024 chunks before the first pass | Chosen. A probe is 128 bytes, so sparse pages pass for zeros, and the log may start sooner than it need |
 
 **Not measured:** a real guest under traps for the whole first pass at this size. The stand-in's traps cost 1 µs.
+A run without the limit on cores took 31 s, but was void, as its machine lost CPU time: its p99 was 7.4 ms, its `late_s` 5.6 and its blackout 59 ms.
+Both blackouts with the log from the start are over the scenario's 50 ms, and we do not know yet whether the log's start is why.
