@@ -12,4 +12,12 @@ Only `memory-backend-file` takes `align`. A tmpfs of our own also has its own `h
 
 **Clear text.** Such a domain used to fall back unasked. It is now under the rule like any that pageferry can carry, or the network could force its fallback.
 
-**What it costs.** [This script](sharing-private-memory.sh) measures KSM and THP. It needs a machine of its own, and has not been run yet.
+**What it costs.** [This script](sharing-private-memory.sh) ran six times on a quiet VM with 32 cores of an AMD EPYC, under QEMU 7.2. Four guests of 1 GiB booted one kernel with no root file system, and touched about 128 MiB each.
+
+| small pages as | mapped huge | KSM saves, of all four | a random read in 4 GiB |
+| --- | --- | --- | --- |
+| Private memory | 100% | 170 to 171 MiB | 215 to 246 ns |
+| A memfd, with `shmem_enabled` at `advise` | 0% | 1 MiB | 318 to 400 ns |
+| **A tmpfs with `huge=always`, aligned** | 100% | 1 MiB | 222 to 248 ns |
+
+So the tmpfs loses only KSM, which saved a third here. Guests with real data have less in common. The reads are those of a plain process on memory that is mapped alike, and not a guest's.
