@@ -165,13 +165,14 @@ class LibvirtHost:
         inside = ["nsenter", "-t", str(self._init), "--mount"]
         subprocess.run([*inside, "mount", "--bind", file, path], check=True)
 
-    def set_up_migration_tls(self):
+    def set_up_migration_tls(self, *addresses):
         """Gives QEMU a certificate for `virsh migrate --tls`. QEMU 10.0 takes none of ours."""
         pki = self._cloud.storage / "pki"
         if not pki.exists():
             pki.mkdir()
             make = "openssl req -config /dev/null -x509 -newkey ec -pkeyopt group:P-256 -nodes"
             names = ",".join(f"DNS:{host.name}" for host in self._cloud.members)
+            names += "".join(f",IP:{address}" for address in addresses)
             for name, more in (
                 ("ca", "basicConstraints=CA:true"),
                 ("host", f"subjectAltName={names} -CA ca-cert -CAkey ca-key"),
