@@ -60,3 +60,25 @@ A whole first pass of 2 GiB on that machine took 6.09/3.98 cycles a byte with ou
 **That saves only 9 and 10%.** The cycles saved are about those of the small program, but crowding made the whole cost twice what it does on a quiet machine. Two more attempts were lost to the host's stalls.
 
 In the small program's profile, what is left outside the kernel is the cipher and the one copy at the receiver. In the kernel, zeroing pages for the socket costs more than copying into them.
+
+## An independent review
+A model that wrote none of the layer read it for the rules of RFC 8446, and attacked it. It found no way to use a nonce twice, or to have an unchecked byte delivered, and changed no code.
+
+| question | finding | by |
+| --- | --- | --- |
+| Can OpenSSL seal after we take over? | No. The session is freed without a shutdown, and a handshake that fails never gets a `RecordLayer` | reading |
+| Is the first nonce right? | Yes. If OpenSSL called `count_record` in the other order, we would skip a number, and the peer would refuse the record. A repeat needs a record that it does not report, and it seals none after Finished unless tickets are on. The test with tickets would notice | reading |
+| Whose secret is whose? | Right: a swap could not talk to OpenSSL | a real agent |
+| Partial writes, abandoned frames | A record is sealed once, and only its ciphertext is offered again. An error is final, and a new connection has new keys | reading |
+| SIGBUS while sealing | The handler maps zeros and returns, so the record is finished under its one nonce | reading |
+| Memory that is written while it is sealed | The tag always matched the ciphertext: 1.6 million records, over 90% of them torn, on the SSE, AVX, AVX2 and AVX-512 code of intel-ipsec-mb 1.3. Check that again for a new version | a small program with `seal`'s calls |
+| Key updates | 1 and 60 in a row that ask for an answer are followed, and OpenSSL reads the reply. 200 end the connection | a real agent |
+| Padding, lengths, damage | A record padded to 16 KiB is read. Lengths of 0 and 65,535, a flipped bit in header, body, type or tag, a record cut short, and an alert or ChangeCipherSpec in the clear get no answer, and the agent serves the next caller | a real agent |
+
+**Where it departs from the standard.** None of these matters between agents.
+- It sends no alert, not even `close_notify`. So a cut looks like a close, but both are errors, and frames have lengths.
+- `user_canceled` ends the stream at once, and a client's `max_fragment_length` is not honoured.
+- A handshake message without a body is refused only when the next byte or record comes.
+
+**Two limits.** We wipe our copies of the secrets and the plaintext, but whether OpenSSL wipes its own was not checked. The agent cannot dump core.
+And an alert in the first flight of a handshake is not authenticated, so someone on the path can pose as a refusal of our certificate. That can end only a move that is still preparing, as dropping its packets would.
