@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -207,6 +208,48 @@ def test_and_once_the_vm_has_moved_on(rig, a, b, then):
         rig.vm(SMALL, name=vm.name).boot(a)
     kill(there, d)
     assert_runs_on(rig.vm(SMALL, name=vm.name).boot(a))
+
+
+def test_and_while_the_next_host_has_yet_to_hear_of_its_handover(rig, a, b):
+    (vm := rig.vm(SMALL)).boot(a)
+    leaving, arriving = moved(vm, a, b), vm.expect(c := rig.host("c"))
+    with contextlib.closing(Relay(b, c)) as relay:
+        relay.let_hear(source=Stage.PAUSED, destination=Stage.PAUSED)
+        move = b.migrate(vm.name, relay, precopy_passes=1).id
+        wait_until(lambda: relay.source_stage == Stage.HANDED_OVER, "the handover")
+        kill(leaving, b)
+        relay.call_as(a)
+        with pytest.raises(RigError, match="has moved to c and runs there"):
+            rig.vm(SMALL, name=vm.name).boot(a)
+        relay.call_as(b)
+        relay.release()
+        assert c.wait(move).outcome == "completed"
+    assert_healthy(arriving)
+
+
+def test_and_after_another_vm_of_that_name_has_left_too(rig, a, b):
+    (vm := rig.vm(SMALL)).boot(a)
+    moved(vm, a, b)
+    (other := rig.vm(spec("32MiB", "4KiB"), name=vm.name)).boot(a)
+    moved(other, a, rig.host("c"))
+    with pytest.raises(RigError, match="has moved to b and runs there"):
+        rig.vm(SMALL, name=vm.name).boot(a)
+
+
+@pytest.mark.xfail(
+    reason="a VMM that has not attached has no name", raises=pytest.fail.Exception, strict=True
+)
+def test_and_while_its_stalled_vmm_has_yet_to_attach_again(rig, a, b):
+    (vm := rig.vm(SMALL)).boot(a)
+    there = moved(vm, a, b)
+    b.kill()
+    there.process.signal(signal.SIGSTOP)
+    try:
+        b.start()
+        with pytest.raises(RigError, match="would run twice"):
+            rig.vm(SMALL, name=vm.name).boot(a)
+    finally:
+        there.process.signal(signal.SIGCONT)
 
 
 def test_and_after_a_boot_that_met_a_silent_destination(rig, a, b):

@@ -26,6 +26,16 @@ That went too far: it was also removed when the destination was only silent, so 
 So the link and the agent's table are gone, and the history has the address in a field of its own, which 7d03e6b5 ignores. It is cleared on a clear "no", after the VMM has attached. The limit of ten minutes went too: patching a host takes longer.
 To refuse because the destination has sent the VM on would stop the failover after the third host's crash. And the destination cannot ask on by itself, since one thread answers all its callers. So its answer names the next host, and the source follows the way, within the same 3 s.
 
+**Seventh and eighth bugs,** found by the next tester with every agent up. The VM was moving on, and the second host's VMM died after a handover that the third had not heard of. Both said "not here", so the first host booted the VM, and the third then resumed it.
+A host now counts a loaded copy as running, unless the move's own source asks. And a namesake with other memory that left later hid the VM's departure, since sizes were compared only after the latest move was chosen.
+
+That tester also saw these, which stay:
+- An agent that has restarted says "not here" until the VMM has attached again, which a stalled one does not. The source then boots the VM. The cure is a third answer, "cannot tell", but that would still let the boot in, as silence does.
+- A VM went from a to b to c, died there, and was booted on a. A boot on b then gets in, since b's way ends at c.
+- A namesake with other memory at the destination refuses a rightful boot. To compare sizes there would let a supervisor in once the VM has been restarted with more memory, which is worse.
+- A VM was booted while the destination was down, and later there too. The source's next agent turns the running VMM away, which does not stop it. The agent cannot tell that call from a boot:
+  the presence lock will not do, since a booting VMM takes it early if a notice is posted. The VMM would have to say so.
+
 **What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if a host on the way is silent, and that cannot be fixed.
 A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
 

@@ -33,20 +33,22 @@ Result<wire::Prospect> ask_about(const Host& host, const VmmSession& vmm,
 
 std::optional<v1::Migration> find_departure(const Host& host, std::string_view vm,
                                             std::span<const RegionShape> shapes) {
-  const std::vector moves = moves_of(std::string(vm), host.history->of_vm(vm));
+  uint64_t bytes = 0;
+  for (const RegionShape& shape : shapes) bytes += shape.bytes;
+  std::vector records = host.history->of_vm(vm);
+  std::erase_if(records, [&](const v1::Migration& one) { return one.memory_bytes() != bytes; });
+  const std::vector moves = moves_of(vm, records);
   const ownership::Move* last = ownership::find_departure(moves);
   if (last == nullptr) return {};
   std::optional<v1::Migration> move = host.history->find(to_string(last->id));
-  uint64_t bytes = 0;
-  for (const RegionShape& shape : shapes) bytes += shape.bytes;
-  if (!move || move->memory_bytes() != bytes) return {};
+  if (!move) return {};
   if (!move->went_to().empty()) move->set_ask_at(move->went_to());
   return move->ask_at().empty() ? std::nullopt : move;
 }
 
 Result<std::optional<std::string>> check_runs_nowhere_else(const Host& host,
                                                            const VmmSession& vmm) {
-  const std::optional<std::string> unknown;
+  std::optional<std::string> unknown;
   if (vmm.incoming() || vmm.gone() || vmm.is_managed() || vmm.has_brought_ledger()) return unknown;
   const std::optional move = find_departure(host, vmm.name(), vmm.memory().shapes());
   if (!move) return unknown;
