@@ -26,6 +26,9 @@ outrun on a quiet EPYC VM of 32 cores, with TLS and fresh seeds. The two took tu
 | before | 3,751, 3,665, 3,683 | 21.9, 20.8, 21.8 | 26, 23, 27 | 1.28, 1.18, 1.22 | 9 | 1.29, 1.18, 1.24 | 7.7, 7.5, 7.5 | 4.9 + 3.4 |
 | levelled | 6,334, 6,334, 6,337 | 12.0, 10.6, 10.4 | 16, 14, 15 | **1.56, 1.30, 1.29** | 8, 7, 7 | 1.32, 1.19, 1.25 | 7.8, 7.5, 7.4 | 4.8 + 3.4 |
 
+**That misses the limit of 10 ms, and queries are late for 0.1 to 0.3 s more.** Passes were later made shorter, as told below. That form has not been timed on real processes,
+nor have full-size, full-size-rows and big-database with any of these changes.
+
 **The floor.** The real link is 92% busy in precopy, levelled or not, mostly for late threads. That leaves 1.2 s where the simulator leaves 0.95. Over 6,144 pages and with 36 vCPUs, that is 7.7 ms.
 
 ## Each change by itself
@@ -90,6 +93,7 @@ database-2m compares 2 MiB for each fault. The hash pool stopped once 1 MiB was 
 | 4 | 2 | share, bulk as deep, a fourth pass | 8,140 | 5.4 | 8.8 | 0.94 | 4 | 9.7 |
 
 All took about 5.8 + 3.7 cores. *Share* chooses the pool by a decaying share of changed blocks, so that one page of the log does not turn it off.
+It gained nothing by itself against an earlier 7.6 ms, and was left out. The product has 4 and 2 MiB. **That very combination has not been timed.** Without share, two void runs gave 13.4 ms with 1 MiB ready and 9.0 with 8.
 
 ## The dry run's p99
 It is the formula above. N is the VMM's threads that ran during the sample, and b the mean over the pages that the last pass has to deal with on paper. Hot pages lack more and are
