@@ -139,7 +139,7 @@ With that cure, [the new fault path](fault-storms.md), our own TLS records and l
 | 3 cores | 6.6 | 8.5 | 33,389 | 16 | 0.04 | 3 | 0 | 1.9/2.3 |
 | convoy | 9.4 | 66 | 413 | 83 | 0.12 | 72 | **1** | 3.3/3.6 |
 
-And with that break, on another such machine. A star marks a void run. One more of convoy, the machine's first, had not ended after 50 s with its set-up, and was stopped. We do not know why.
+And with that break, on another such machine. A star marks a void run. One more of convoy, the machine's first, had not ended after 50 s with its set-up, and was stopped. On the next machine the first run took 30 s longer than the others.
 
 | | total, s | fault p99, ms | faults | slowest, ms | late, s | blackout, ms | lanes dropped | cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -150,6 +150,10 @@ And with that break, on another such machine. A star marks a void run. One more 
 | * | 9.3 | 9.2 | 221 | 11 | 0.57 | **470** | **3** | 3.0/3.5 |
 | * | 10.1 | **192** | 202 | 200 | 0.22 | 133 | 0 | 3.4/3.7 |
 | * | 9.2 | 2.9 | 201 | 3 | 0.50 | 136 | 0 | 3.3/3.7 |
+
+On a third machine, whose sources needed 1.8 cores in place of 3.2, a slightly later commit dropped no lane in six runs of convoy, and none was void. They took 9.2 to 10.0 s, with 118 to 181 faults,
+a p99 of 2.6 to 3.2 ms and once 12.7, a slowest fault of 3 to 15 ms, no late queries, and blackouts of 10 to 14 ms. The destination used 3.0 of its four cores.
+That commit may owe this to VMs taking turns on the link, or to the machine.
 
 ### The first pass on four cores, told 100 Gbit
 A prototype had gone from 42 to 61 Gbit by taking the time of writing a frame off its reported queue. With stalls excused and batches of 1 MiB, that gain is no longer to be had.
@@ -176,8 +180,9 @@ With the common break, eight runs on the other machine had 31.5 to 36.0 Gbit, an
   With it and receipts, slow-link had 530 KiB ahead at p99, against 325. On fast-busy-2m it gave 6.2 s against 6.4. Those are single runs.
 
 ## What is left
-- **convoy still drops lanes in half of its runs**, where it dropped 47. The cause was not traced. In one run, sources heard nothing on two bulk lanes, 206 ms apart. Aging helps only a thread that is runnable.
-  We suspect a lock that a starved ordinary thread holds: that of `Notes`, or of the address space when a lane grows a buffer. Logging an overdue lane's kernel stack from `Aging` would tell.
+- **convoy still dropped lanes where the destination was full**, in three of five runs, though at most 3 in place of 47. The cause was not traced. In one run, sources heard nothing on two bulk lanes, 206 ms apart. Aging helps only a thread that is runnable.
+  We suspect a lock that a starved ordinary thread holds: that of `Notes`, or of the address space when a lane grows a buffer. The six runs on the third machine logged the kernel stack of each overdue lane.
+  The commonest were all of sources' lanes asleep in `ppoll`, presumably until their first answer. That has to be repeated where lanes are dropped.
 - Chaos has no kind for starved cores, nor for 100 Gbit. The simulator has no priorities, so it cannot show a dropped lane.
 - The excuse for a bulk lane that catches up, and the common break, have no test of their own.
 - Let every family and scenario of the simulator read many frames at a time. With that on, the seven families that aim at the link and at mishaps passed 5,840 fresh seeds.
