@@ -19,6 +19,7 @@ In the simulator, on seed 1, before and after this change alone. The databases a
 | `fast-drain` | 3.2 → 3.0 | | 0 | 0 | 3 → 3 |
 
 Each VM now fares as it does alone. The databases' blackout is longer because their rest fits the pause again.
+None of this has been timed on real processes. The simulator never showed their long blackouts, so it cannot show that those are cured.
 
 ## The choices
 Only the design that ships was built. The others were ruled out by reasoning.
