@@ -236,9 +236,6 @@ def test_and_after_another_vm_of_that_name_has_left_too(rig, a, b):
         rig.vm(SMALL, name=vm.name).boot(a)
 
 
-@pytest.mark.xfail(
-    reason="a VMM that has not attached has no name", raises=pytest.fail.Exception, strict=True
-)
 def test_and_while_its_stalled_vmm_has_yet_to_attach_again(rig, a, b):
     (vm := rig.vm(SMALL)).boot(a)
     there = moved(vm, a, b)

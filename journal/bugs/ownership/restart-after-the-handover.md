@@ -29,8 +29,9 @@ To refuse because the destination has sent the VM on would stop the failover aft
 **Seventh and eighth bugs,** found by the next tester with every agent up. The VM was moving on, and the second host's VMM died after a handover that the third had not heard of. Both said "not here", so the first host booted the VM, and the third then resumed it.
 A host now counts a loaded copy as running, unless the move's own source asks. And a namesake with other memory that left later hid the VM's departure, since sizes were compared only after the latest move was chosen.
 
+**Ninth bug.** An agent that had restarted said "not here" until the VMM had attached again, which a stalled one does not. It now also counts the VMM in which its history says that the VM arrived, while that holds its presence lock.
+
 That tester also saw these, which stay:
-- An agent that has restarted says "not here" until the VMM has attached again, which a stalled one does not. The source then boots the VM. The cure is a third answer, "cannot tell", but that would still let the boot in, as silence does.
 - A VM went from a to b to c, died there, and was booted on a. A boot on b then gets in, since b's way ends at c.
 - A namesake with other memory at the destination refuses a rightful boot. To compare sizes there would let a supervisor in once the VM has been restarted with more memory, which is worse.
 - A VM was booted while the destination was down, and later there too. The source's next agent turns the running VMM away, which does not stop it. The agent cannot tell that call from a boot:

@@ -106,7 +106,7 @@ wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_vi
       hello.ticket == Ticket{} ? !host.config.launcher.command.empty() : hello.version > 8;
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
                                       would_be_started};
-  prospect.runs_vm = host.vms.runs(hello.vm.view());
+  prospect.runs_vm = host.vms.runs(hello.vm.view()) || runs_unattached(host, hello.vm.view());
   if (auto left = find_departure(host, hello.vm.view(), hello.shapes))
     prospect.went_to = {std::string_view(left->peer()), std::string_view(left->ask_at())};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);

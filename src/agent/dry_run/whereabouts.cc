@@ -46,6 +46,16 @@ std::optional<v1::Migration> find_departure(const Host& host, std::string_view v
   return move->ask_at().empty() ? std::nullopt : move;
 }
 
+bool runs_unattached(const Host& host, std::string_view vm) {
+  std::vector moves = host.history->of_vm(vm);
+  std::erase_if(moves, [](const auto& one) { return one.outcome() != v1::OUTCOME_COMPLETED; });
+  const auto last = std::ranges::max_element(moves, began_before);
+  return last != moves.end() && last->role() == v1::ROLE_DESTINATION && last->has_presence_id() &&
+         last->boot_id() == host.boot_id &&
+         std::ranges::count(host.vms.list(), last->presence_id(), &v1::Vm::presence_id) == 0 &&
+         vmm::may_be_present(host.config.local.vmm_socket, last->presence_id());
+}
+
 Result<std::optional<std::string>> check_runs_nowhere_else(const Host& host,
                                                            const VmmSession& vmm) {
   std::optional<std::string> unknown;

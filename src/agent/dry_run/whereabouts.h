@@ -14,6 +14,9 @@ namespace pageferry {
 std::optional<v1::Migration> find_departure(const Host& host, std::string_view vm,
                                             std::span<const RegionShape> shapes);
 
+// Whether that VM has arrived in a VMM that lives, and has yet to attach to this agent.
+bool runs_unattached(const Host& host, std::string_view vm);
+
 // Fails if `vmm` would boot a VM that has moved from here, or whose move has lost its ledger, and
 // a host on its way says that it runs there: a supervisor may have restarted it. No answer refuses
 // nothing, since that host may be why the VM is being booted.
