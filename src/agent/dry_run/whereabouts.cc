@@ -48,9 +48,11 @@ std::optional<v1::Migration> find_departure(const Host& host, std::string_view v
 
 bool runs_unattached(const Host& host, std::string_view vm) {
   std::vector moves = host.history->of_vm(vm);
-  std::erase_if(moves, [](const auto& one) { return one.outcome() != v1::OUTCOME_COMPLETED; });
+  // After any other later move, the lock may be a keeper's.
+  std::erase_if(moves, [](const v1::Migration& one) { return to_move(one).has_stayed(); });
   const auto last = std::ranges::max_element(moves, began_before);
-  return last != moves.end() && last->role() == v1::ROLE_DESTINATION && last->has_presence_id() &&
+  return last != moves.end() && last->role() == v1::ROLE_DESTINATION &&
+         last->outcome() == v1::OUTCOME_COMPLETED && last->has_presence_id() &&
          last->boot_id() == host.boot_id &&
          std::ranges::count(host.vms.list(), last->presence_id(), &v1::Vm::presence_id) == 0 &&
          vmm::may_be_present(host.config.local.vmm_socket, last->presence_id());
