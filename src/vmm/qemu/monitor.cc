@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/mutex.h"
+#include "vmm/qemu/exports.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -45,7 +46,11 @@ class Monitor::Inbox {
   // The greeting is the first.
   Result<Json> take_answer() {
     ScopedLock lock(mutex_);
-    changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; });
+    auto is_over = [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; };
+    // As it exits, QEMU 7.2 can sleep for ever on a command that only needs its loop to turn.
+    while (!changed_.wait_for(lock, kLongestSilence, is_over)) {
+      if (wake_main_loop_ != nullptr) wake_main_loop_();
+    }
     if (answers_.empty()) return std::unexpected(open_.error());
     Json answer = std::move(answers_.front());
     answers_.pop_front();
@@ -100,6 +105,7 @@ class Monitor::Inbox {
   }
 
   const Fd socket_;
+  void (*const wake_main_loop_)() = exported<void()>("qemu_notify_event");
   std::string unread_;
   std::atomic<bool> has_seen_a_job_ = false;
   std::atomic<bool> has_seen_an_unplug_ = false;
