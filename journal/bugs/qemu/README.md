@@ -44,4 +44,5 @@
 | [A stopped QEMU wrote guest memory after its devices were saved](stopped-qemu-wrote-memory.md) | fixed |
 | [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
 | [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
+| [Finding a VM's verdict kept QEMU 7.2 from exiting](verdict-kept-qemu-from-exiting.md) | fixed |
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
