@@ -15,6 +15,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
 - [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): partly fixed.
 - [A destination with a poorer CPU crashed the guest](bugs/qemu/poorer-cpu-crashed-the-guest.md): partly fixed.
+- [Finding a VM's verdict kept QEMU 7.2 from exiting](bugs/qemu/verdict-kept-qemu-from-exiting.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.

@@ -43,3 +43,5 @@ It started 8 moves on a link, 2 of them big. The agent now copies two at a time,
 One move with a fault p99 over 50 ms paused a cell, which has hundreds of large VMs. A p99 also says nothing of how many faults there were. A rollout now counts the moves in which one vCPU stood still for over a second in all,
 and pauses at 20 of 100. If one VM in twenty always does so, a limit of 10 would be reached by chance in 3% of all hundreds, and 20 in one of ten million.
 `--max-fault-p99` stays, for stored plans and for trials. Its default is an hour and not zero, which a planner of 7d03e6b5 refuses.
+
+[turns-in-the-simulator.patch](turns-in-the-simulator.patch) has a family of seeds that checks all this. It passed 200 seeds and caught three planted bugs, but has not been built since, and is not merged.

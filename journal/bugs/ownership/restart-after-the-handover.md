@@ -30,6 +30,8 @@ To refuse because the destination has sent the VM on would stop the failover aft
 A host now counts a loaded copy as running, unless the move's own source asks. And a namesake with other memory that left later hid the VM's departure, since sizes were compared only after the latest move was chosen.
 
 **Ninth bug.** An agent that had restarted said "not here" until the VMM had attached again, which a stalled one does not. It now also counts the VMM in which its history says that the VM arrived, while that holds its presence lock.
+A first form took a keeper's lock for the VMM's, so it now holds only while that arrival is the last move. By reading, two gaps are open: a stalled VMM whose last move has not ended,
+and a VMM that attaches between the look at the registry and that at the history. Swapping those two looks cures the second.
 
 That tester also saw these, which stay:
 - A VM went from a to b to c, died there, and was booted on a. A boot on b then gets in, since b's way ends at c.

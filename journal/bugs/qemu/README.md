@@ -5,6 +5,7 @@
 | bug | state |
 | --- | --- |
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | partly fixed |
+| [Finding a VM's verdict kept QEMU 7.2 from exiting](verdict-kept-qemu-from-exiting.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
@@ -44,5 +45,4 @@
 | [A stopped QEMU wrote guest memory after its devices were saved](stopped-qemu-wrote-memory.md) | fixed |
 | [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
 | [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
-| [Finding a VM's verdict kept QEMU 7.2 from exiting](verdict-kept-qemu-from-exiting.md) | fixed |
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
