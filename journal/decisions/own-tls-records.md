@@ -4,7 +4,7 @@
 cycles a byte, besides those copies ([the stages](../measurements/roofline.md)).
 
 **Choice.** OpenSSL shakes hands, and a `RecordLayer` then seals and opens standard TLS 1.3 records with intel-ipsec-mb. Sends are larger where BBR is not used.
-The layer may stay only if it saves 15% of a whole move's CPU time. **That is yet to be timed on a quiet machine.**
+The layer may stay only if it saves 15% of a whole move's CPU time. [It saves 16%](../measurements/against-the-release.md#our-own-tls-records) of busy-2m's.
 [records-by-openssl.patch](records-by-openssl.patch) switches it off, and brings back [the provider](tls-streams.md) that it replaced.
 Build a checkout with that patch, and run `./dev trial roofline --only first-pass --against CHECKOUT`.
 

@@ -8,7 +8,7 @@ The storms' p99 fell to between a seventh and a twelfth of that of 7d03e6b5, and
   B was not probed. The absolute musts on the data path are for a machine that uses it.
 - A's cores waited 65 s for their host in 206 s, and its rates swing by 1.6 times. B's waited 2.8, 17.2 and 7.8 s in stretches of 411, 411 and 285 s. Trust B.
 - Scenarios ran on B, under TLS, on default settings and fresh seeds. Both commits had the runner, link, guest and scenarios of aac25920, joined as `./dev bench --against` does.
-  There were three rounds, where the musts ask for five, and the release went first in the first and the third. Four runs were void, all the release's, and were not replaced.
+  There were three rounds, where the musts ask for five, and the release went first in the first and the third. Four runs on B were void, all the release's, and were not replaced.
 - The rates are by the functions of `./dev trial roofline`: 6 GiB over bare loopback, on four cores a side. There each commit had its own guest.
 
 ```sh
@@ -55,7 +55,9 @@ Those on the data path go by medians, on B.
 - outrun's late queries rose from 1.21 to 1.30 s by the median, and were higher in each pair.
 - small-page-storm's blackout was 43, 28 and 93 ms, for the release's 13, 112 and 18. Three runs cannot tell these apart, and both commits passed 50 ms once.
 - thin-storm has 1.7 times the faults, and outrun 1.6 times.
-- The late queries of full-size and full-size-rows are far over their must. Each is one run, with none of the release beside it. The cause was not looked for.
+- **The late queries of full-size are likely worse than the release's.** They were 8.0 s on B. One more pair, on a third machine C, gave 5.4 s for the release's 0.53.
+  Both of those runs were void, with 1.7% and 5.8% of steal, and C's cores waited 234 s in 166 s. But the release had the more steal.
+  [An older commit](first-scorecard.md) had 12 to 14 s. The cause was not looked for, nor was full-size-rows run with the release.
 
 ## Our own TLS records
 They stay only if they save 15% of a whole move's CPU time. The other side is aac25920 with [records-by-openssl.patch](../decisions/records-by-openssl.patch).
@@ -168,6 +170,8 @@ Gbit is over the whole move. Cores are the source's and the destination's.
 | | aac25920 | 140.84 | 10 | 140.8 | 1.80 | 2.4 | 2.35 | 58.8 | 6.21/6.30 | 0 |
 | | aac25920 | 141.78 | 9 | 141.8 | 1.40 | 2.4 | 2.46 | 56.2 | 6.28/6.27 | 0 |
 | full-size | aac25920 | 8.85 | 8,121 | 11.1 | 8.00 | 23.9 | 39.72 | 7.6 | 5.69/4.73 | 0 |
+| the same on C | release, void | 114.07 | 7,167 | 201.2 | 0.53 | 36.2 | 113.72 | 4.5 | 6.35/3.58 | 0 |
+| | aac25920, void | 8.68 | 8,297 | 13.2 | 5.40 | 27.3 | 37.12 | 7.8 | 5.63/4.74 | 0 |
 | full-size-rows | aac25920 | 23.18 | 7,072 | 44.1 | 2.04 | 48.0 | 32.90 | 5.3 | 5.79/4.89 | 0 |
 | big-database | aac25920 | 7.32 | 21,969 | 12.7 | 0.43 | 19.3 | 31.74 | 19.9 | 4.11/2.87 | 0 |
 
