@@ -131,14 +131,7 @@ enum {
    * and the VMM then dies. It gains no speed. It is off because a call that is left out can have a
    * stale copy run. Set it if every start and reset passes one place. See
    * journal/bugs/ownership/only-copy-refused-over-a-disk.md. */
-  PAGEFERRY_TELLS_OF_RUN = 1 << 4,
-  /* The dirty log is started only for a migration that verifies, as with `migrate --verify` or
-   * PAGEFERRY_VERIFY. Any other does without it, whatever the agent's age.
-   *
-   * With it a log that misses writes harms no VM, and its misses are counted. It gains no speed. It
-   * is off because all memory is then compared after the pause. Set it until the log has proved
-   * itself. See journal/decisions/unknown-qemus.md. */
-  PAGEFERRY_UNPROVEN_LOG = 1 << 5
+  PAGEFERRY_TELLS_OF_RUN = 1 << 4
 };
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
@@ -190,12 +183,7 @@ enum {
    * It has no gain in speed to measure, and is off because it cancels. Set it in place of
    * PAGEFERRY_WANT_VM while the manager may hear of that offer first, and then end the source's
    * VMM. See journal/bugs/libvirt/abort-crossed-the-offer.md. */
-  PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8,
-  /* As `migrate --verify`, if the first orders have it. An older agent passes over it.
-   *
-   * The VM then arrives whole whatever its log has missed. It is off because all memory is compared
-   * after the pause. Set it with PAGEFERRY_UNPROVEN_LOG. See journal/decisions/unknown-qemus.md. */
-  PAGEFERRY_VERIFY = 1 << 9
+  PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8
 };
 
 typedef struct pageferry_orders {

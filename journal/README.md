@@ -9,21 +9,19 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 
 <!-- ./dev journal writes from here -->
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): open.
+- [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
 - [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [A supervisor restarts the source's VMM after the handover, and the VM runs twice](bugs/ownership/restart-after-the-handover.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
 - [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): partly fixed.
 - [A destination with a poorer CPU crashed the guest](bugs/qemu/poorer-cpu-crashed-the-guest.md): partly fixed.
-- [Finding a VM's verdict kept QEMU 7.2 from exiting](bugs/qemu/verdict-kept-qemu-from-exiting.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
-- [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
-- [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (77), [qemu](bugs/qemu/README.md) (42), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (41).
+All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (77), [qemu](bugs/qemu/README.md) (41), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
 <!-- to here -->
 
 ## The rest

@@ -67,7 +67,7 @@ class Relay:
         self.encode = wire.encode  # Of every frame that passes, either way.
         self._holds = dict.fromkeys(CHANNELS, nothing)
         self._target, self._tls = (over or destination).endpoint, source.tls
-        self.call_as(source)
+        self._as_source = wire.tls_context(source.config) if self._tls else None
         self._as_destination = wire.tls_context(destination.config, True) if self._tls else None
 
         self._loop = asyncio.new_event_loop()
@@ -79,10 +79,6 @@ class Relay:
         self._address = loopback_address()
         ports = [self._run(self._listen(channel)) for channel in CHANNELS]
         self.endpoint = Endpoint(destination.name, self._address, *ports)
-
-    def call_as(self, host):
-        """From now on, new connections show the destination this host's certificate."""
-        self._as_source = wire.tls_context(host.config) if self._tls else None
 
     def hold(self, cargo, channel="all"):
         """From now on, holds the frames of wire.CARGO for which `cargo(frame)` is true."""

@@ -198,7 +198,7 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     private.await_boot(alpha)
     assert "shared" in went_natively(private, alpha, beta)
     beta.virsh("destroy", "private")
-    assert went_natively(domain, alpha, beta, "--compressed")
+    assert went_natively(domain, alpha, beta, "--parallel")
     moved(domain, beta, alpha).by_pageferry()
 
     for host in hosts:
@@ -208,7 +208,7 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     move = moved(domain, beta, alpha)
     assert "agent" in move.why_native()
     beta.agent.start()
-    assert went_natively(domain, alpha, beta, "--compressed")
+    assert went_natively(domain, alpha, beta, "--parallel")
 
     # To a host without pageferry, and back from it.
     wrapper = domain.fields["emulator"]

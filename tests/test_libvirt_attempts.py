@@ -60,11 +60,11 @@ def test_status_follows_a_domain_that_qemu_has_moved_after_an_order_failed(cloud
     assert failed.returncode == 10 and "in the clear" in failed.stdout
     assert "exited with status" not in failed.stdout
     beta.agent.start()
-    moved(domain, alpha, beta, "--compressed")
+    moved(domain, alpha, beta, "--parallel")
     for has_restarted in (False, True):
         said = alpha.agent.cli("status", "--watch", "db1")
         assert said.returncode == 0 and said.stdout.startswith("Moved db1")
-        assert "QEMU's own migration, because libvirt asks for QEMU's xbzrle" in said.stdout
+        assert "QEMU's own migration, because libvirt asks for QEMU's multifd" in said.stdout
         assert listed(alpha) == [("failed", "none"), ("completed", "qemu")]
         if not has_restarted:
             assert alpha.agent.stop() == 0
@@ -149,6 +149,6 @@ def test_a_dry_run_promises_no_domain_that_qemu_cannot_migrate(rig, cloud):
 
     said = wait_until(rehearse, "the planner to hear of it", every=0.2)
     assert said.returncode == 13 and "non-migratable device" in said.stdout
-    assert "db1: cannot move, because QEMU cannot" in alpha.agent.cli("list", "--vms").stdout
+    assert "QEMU cannot migrate db1" in alpha.agent.cli("list", "--vms").stdout
     refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert refused.returncode == 5 and "nvme" in refused.stderr

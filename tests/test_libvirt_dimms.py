@@ -49,14 +49,14 @@ def test_an_unplugged_dimm_is_freed(cloud):
     wait_until(lambda: held_mib() <= 256, "the DIMM to be freed", timeout=10, every=0.1)
 
 
-def test_a_domain_moves_with_a_dimm_that_was_plugged_in_and_once_that_is_out_again(cloud):
+def test_a_domain_moves_once_a_dimm_that_was_plugged_in_is_out_again(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     dimm = with_slots(cloud, alpha, "")
     alpha.virsh("attach-device", "db1", dimm)
+    assert "backends have changed" in Move(cloud.domains[0], alpha, beta).fail()
+    alpha.virsh("detach-device", "db1", dimm)
+    wait_until(lambda: "dimm" not in alpha.virsh("dumpxml", "db1"), "the guest", every=0.2)
     test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
-    beta.virsh("detach-device", "db1", dimm)
-    wait_until(lambda: "dimm" not in beta.virsh("dumpxml", "db1"), "the guest", every=0.2)
-    test_libvirt.moved(cloud.domains[0], beta, alpha).by_pageferry()
     cloud.domains[0].audit()
 
 

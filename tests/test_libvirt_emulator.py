@@ -227,6 +227,12 @@ def test_the_status_counts_as_blackout_only_what_follows_the_guests_stop(cloud, 
     assert began > vcpus.changes()[-2].time - 0.02
 
 
+def test_a_dry_run_of_a_domain_says_that_it_cannot_tell(cloud, hosts):
+    booted(cloud)
+    answer = hosts[0].agent.cli("migrate", "db1", "--to", "beta", "--dry-run")
+    assert answer.returncode == 5 and "cannot be predicted" in answer.stderr
+
+
 @pytest.mark.parametrize("odd", ["1", "db+1"])
 def test_the_domain_that_is_named_is_the_one_that_moves(cloud, odd):
     """A number is also another domain's id, and a name that we do not allow goes by its UUID."""

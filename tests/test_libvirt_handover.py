@@ -70,7 +70,7 @@ def runs_on(host):
     def is_ordinary():
         state = host.state("db1")
         is_running = state and state.startswith("running") and "post-copy" not in state
-        return is_running and not host.has_job("db1")
+        return is_running and not host.job("db1")["Job type"]
 
     wait_until(is_ordinary, f"the domain to run on {host.name}", every=0.05)
 

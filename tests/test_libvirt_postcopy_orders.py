@@ -1,6 +1,5 @@
 """Postcopy begins at the agent's moment, and by the manager's order alone."""
 
-import json
 import os
 import subprocess
 from pathlib import Path
@@ -8,7 +7,7 @@ from pathlib import Path
 import pytest
 import test_libvirt
 from fleets import happens
-from libvirt import LoadedDomain, Move
+from libvirt import Move
 from rig import wait_until
 from test_libvirt import A_MINUTE_MS, CRAWL, booted
 from test_libvirt_attempts import join_a_fleet
@@ -67,36 +66,6 @@ def test_they_still_move_one_that_needs_qemus_own_migration(cloud):
     alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
     said = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert said.returncode == 0, said.stdout
-    domain.audit()
-
-
-def test_the_packaged_mover_moves_no_instance_behind_novas_back(cloud):
-    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
-    booted(cloud)
-    alpha.virsh("metadata", "db1", NOVA, "--key", "nova", "--set", "<instance/>")
-    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
-    assert said.returncode == 10 and "only Nova may move it" in said.stdout
-    assert alpha.state("db1").startswith("running") and not beta.state("db1")
-
-
-def test_libvirts_job_for_an_instance_of_novas_outlasts_a_short_postcopy(cloud):
-    alpha, beta = cloud.hosts("alpha", "beta")
-    domain = LoadedDomain(cloud)
-    table = "<system><entry name='product'>OpenStack Nova</entry></system>"
-    xml = domain.template.read_text()
-    domain.template = cloud.storage / "instance.xml"
-    domain.template.write_text(
-        xml.replace(
-            "</os>", f"<smbios mode='sysinfo'/></os><sysinfo type='smbios'>{table}</sysinfo>"
-        )
-    )
-    domain.boot(alpha)
-    # Without a cap, the rest might cross in the pause.
-    move = test_libvirt.switched_over(domain, alpha, beta, "--postcopy-bandwidth", "1")
-    wait_until(lambda: beta.state("db1") == "running (post-copy)", "postcopy")
-    alpha.virsh("migrate-setspeed", "db1", test_libvirt.FLAT_OUT, "--postcopy")
-    move.succeed()
-    assert "so that Neutron" in beta.domain_log("db1")
     domain.audit()
 
 
@@ -206,48 +175,3 @@ def test_a_unit_that_fails_gives_its_own_reason_and_never_an_earlier_one(tmp_pat
         ls /run/pageferry-libvirt"""
     said = subprocess.check_output(["unshare", "--mount", "sh", "-c", steps], text=True)
     assert said.splitlines() == ["no route", "1", "Access denied", "1", "0"]
-
-
-def test_a_hosts_cap_slows_the_guest_and_holds_the_order_back_until_an_operator_gives_it(cloud):
-    config = {"libvirt.postcopy_command": ORDER, "libvirt.max_postcopy": "1us"}
-    alpha, beta = cloud.hosts("alpha", "beta", config=config)
-    domain = booted(cloud)
-    move = outrunning(domain, alpha, beta, "--postcopy")
-    move.await_progress()
-    held = alpha.agent.wait("db1", lambda now: now.throttle.active and now.postcopy_note)
-    assert "would outlast libvirt.max_postcopy" in held.postcopy_note
-    alpha.agent.cli("postcopy", "db1")
-    move.succeed()
-    domain.audit()
-
-
-def test_a_hosts_cap_that_is_met_slows_nothing(cloud):
-    config = {"libvirt.postcopy_command": ORDER, "libvirt.max_postcopy": "1h"}
-    alpha, beta = cloud.hosts("alpha", "beta", config=config)
-    outrunning(booted(cloud), alpha, beta, "--postcopy").succeed()
-    assert was_ordered(alpha) and not alpha.agent.wait("db1").throttle.throttled_s
-
-
-def test_a_host_verifies_one_move_in_so_many_of_those_that_can_be(cloud):
-    config = {"libvirt.postcopy_command": ORDER, "libvirt.verify_one_in": 2}
-    alpha, beta = cloud.hosts("alpha", "beta", config=config)
-    domain = booted(cloud)
-
-    def missed_blocks(source):
-        source.agent.wait("db1")
-        return json.loads(source.agent.cli("status", "db1", "--json").stdout).get("missed_blocks")
-
-    # Comparing would never fit this downtime, so the next move has its turn.
-    move = outrunning(domain, alpha, beta)
-    move.await_progress()
-    move.abort()
-    move.fail()
-    assert "goes unverified" in alpha.agent.log.read_text()
-    outrunning(domain, alpha, beta, "--postcopy").succeed()
-    assert int(missed_blocks(alpha)) == 0
-
-    test_libvirt.moved(domain, beta, alpha)
-    assert int(missed_blocks(beta)) == 0
-    test_libvirt.moved(domain, alpha, beta)
-    assert missed_blocks(alpha) is None
-    domain.audit()

@@ -18,7 +18,6 @@ from support import ENDLESS, REWRITER, move, spec
 
 ROOT = Path(__file__).parents[1]
 ALERTS = ROOT / "packaging/prometheus/alerts.yml"
-DASHBOARD = ALERTS.with_name("drain-dashboard.json")
 AGENT_PORT, PLANNER_PORT = 7422, 7432
 
 
@@ -97,33 +96,6 @@ def test_the_alerts_pass_their_tests_and_each_has_one_and_a_runbook_entry():
     for name in re.findall(r"\bpageferry_\w+", ALERTS.read_text()):
         family = re.sub("_(bucket|count)$", "", name)
         assert f"`{family}`" in (ROOT / "docs/metrics.md").read_text()
-
-
-def test_every_panel_of_the_dashboard_shows_a_move(rig, a, b):
-    dashboard = DASHBOARD.read_text().replace("$host", "a")
-    panels = json.loads(re.sub(r"\$__(rate_interval|range)", "10m", dashboard))["panels"]
-    queries = {panel["title"]: panel["targets"][0]["expr"] for panel in panels}
-    prometheus = Prometheus(rig, [a, b])
-
-    def shown(title):
-        return prometheus.wait_for(queries.pop(title))
-
-    prometheus.wait_for("count(pageferry_build_info) == 2")  # A rate needs a sample from before.
-    with Staged(rig, a, b, SMALL_STORM) as staged:
-        staged.reach("postcopy")
-        prometheus.wait_for('count(pageferry_migrations_in_progress{phase="postcopy"} == 1) == 2')
-        assert shown("VMs by state") == [{"state": "leaving"}]
-        assert [one["vm"] for one in shown("Memory left")] == [staged.vm.name]
-        assert [one["phase"] for one in shown("Time in the present phase")] == ["postcopy"]
-        assert shown("Alerts")
-        staged.relay.cut()
-        staged.assert_moves()
-    assert shown("Moves by result") == [{"result": "completed"}]
-    assert [one["instance"] for one in shown("Sent")] == ["a"]
-    assert [one["instance"] for one in shown("Waiting vCPUs")] == ["b"]
-    assert shown("Fault p99") == [{"page": "4KiB"}]
-    for title in list(queries):
-        assert shown(title)
 
 
 def test_prometheus_sees_a_stalled_vm_and_then_its_arrival(rig, a, b):

@@ -1,6 +1,5 @@
 """QEMU's dirty log is believed only for devices that are known to mark it."""
 
-import socket
 import struct
 import time
 
@@ -109,61 +108,6 @@ def test_the_usual_devices_keep_the_log(rig, a, b, qemu, accelerator, machine): 
     move.vm.qtest("writeq", 300 * SMALL_PAGE, 1)
     migration = move.finish()
     assert (migration.tracking, migration.missed_blocks) == ("log", 0)
-
-
-# What they give on request.
-ON_REQUEST = """ne2k_pci,romfile= pcnet,romfile= vmxnet3,romfile= e1000-82545em,romfile= mptsas1068
-    pci-ohci usb-bot vmware-svga,romfile= virtio-iommu-pci"""
-
-
-def test_so_do_those_that_can_be_asked_for(rig, a, b, qemu):
-    devices = ON_REQUEST.split() + (["ES1370", "sb16"] if qemu == QEMU else ["igb"]) + ["ramfb"]
-    options = [word for device in devices for word in ("-device", device)]
-    migration = Move(rig, a, b, qemu, "-machine", "q35", *options, verify=True).finish()
-    assert (migration.tracking, migration.missed_blocks) == ("log", 0)
-
-
-def test_what_an_intel_card_receives_arrives_by_the_log(rig, a, b, qemu):
-    """QEMU 7.2 has no igb. Its e1000e has the same registers."""
-    ring, buffers, packet = 4 * MiB, 5 * MiB, b"\xff" * 6 + b"a packet" * 8
-
-    def listen(vm):
-        enable(vm, 5 << 3, bar=0)
-        for n in range(8):
-            put(vm, ring + 16 * n, struct.pack("<QQ", buffers + n * SMALL_PAGE, 0))
-        for register, value in ((0x2800, ring), (0x2808, 128), (0x2818, 7), (0x100, 0x8002)):
-            vm.qtest("writel", BAR + register, value)
-
-    card = f"{'e1000e' if qemu == QEMU else 'igb'},addr=5,romfile=,netdev=card,id=nic"
-    options = "-netdev", "hubport,id=card,hubid=0", "-device", card
-    move = Move(rig, a, b, qemu, "-machine", "q35", *options, before=listen, verify=True)
-    wire = {"type": "unix", "path": str(rig.directory / "wire")}
-    for backend in (
-        {"type": "dgram", "id": "wire", "local": wire, "remote": wire},
-        {"type": "hubport", "id": "port", "hubid": 0, "netdev": "wire"},
-    ):
-        move.vm.monitor.execute("netdev_add", backend)
-    move.vm.monitor.execute("set_link", {"name": "nic", "up": True})
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
-        sender.sendto(packet, wire["path"])
-    wait_until(lambda: move.vm.read(buffers, len(packet)) == packet, "the packet")
-    migration = move.finish()
-    assert (migration.tracking, migration.missed_blocks) == ("log", 0)
-
-
-def test_the_verdict_follows_what_is_plugged_in(rig, a, b, qemu):
-    vm = Counting(rig, a, qemu)
-
-    def await_verdict(text):
-        wait_until(lambda: text in a.cli("list", "--vms").stdout, text, every=0.05)
-
-    await_verdict("  pageferry")
-    vm.monitor.execute("device_add", {"driver": "pci-testdev"})
-    await_verdict("db1: postcopy only, because the device pci-testdev")
-    vm.monitor.execute("device_add", {"driver": "pvscsi"})
-    await_verdict("db1: cannot move, because QEMU is not known to move")
-    Counting(rig, b, qemu, incoming=True)
-    assert move_vm(a, b) == "failed" and "controller is busy" in vm.log.read_text()
 
 
 @pytest.mark.parametrize("controller", ["lsi", "pvscsi"])

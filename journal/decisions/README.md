@@ -11,18 +11,14 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
 - [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
 - [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
-- [own-tls-records](own-tls-records.md): sealing records without OpenSSL, the size of sends, and streaming stores.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
-- [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs.
-- [one-read](one-read.md): copy, fingerprint and tags in one loop, and zeros that are only read.
 - [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
-- [when-the-log-starts](when-the-log-starts.md): at once, where comparing all memory would be much of the move.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
@@ -30,17 +26,12 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
-- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
-- [what-is-left](what-is-left.md): levelling what pages lack in a lap, waiting for a manager's order, and comparing ahead of faults.
-- [one-rule](one-rule.md): precopy goes on while its passes shrink by a quarter in each trial.
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
 
 ## Serving faults in postcopy
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
-- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
-- [storm-locks](storm-locks.md): what a storm costs at the locks of both hosts, and what still misses.
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
@@ -77,20 +68,12 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.
 - [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
-- [verdicts](verdicts.md): the adapter says how its VM would move, by the function that the move goes by.
-- [more-kinds](more-kinds.md): plugged DIMMs, odd sizes, more devices, and `--parallel`.
-- [unknown-qemus](unknown-qemus.md): their dirty log is tried in another process, and every move verifies it.
-- [sharing-private-memory](sharing-private-memory.md): the emulator shares huge pages unasked, and small ones on a tmpfs of the host's.
-- [huge-tmpfs](huge-tmpfs.md): a VM gets its transparent huge pages back once it has arrived.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
-- [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
-- [settings-for-domains](settings-for-domains.md): a host's cap on postcopy only holds the order back, and a move is verified only if it has time.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 
 ## The fleet
 - [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
-- [draining-through-nova](draining-through-nova.md): the planner asks Nova to empty a host, stores nothing new, and still decides on the reboot.
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
 - [typed-waits-in-the-fleet](typed-waits-in-the-fleet.md): the planner decides by enums, and one file reads the last release's sentences.
 - [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
@@ -110,10 +93,11 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [link-emulator](link-emulator.md): emulating 25 Gbit with a TCP proxy, and how accurate that is.
 - [link-at-100-gbit](link-at-100-gbit.md): making the proxy carry 100 Gbit, and telling when it cannot.
 - [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
-- [turns](turns.md): VMs that share a link go one heavy writer at a time, and a rollout is judged by its guests' stall.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
 
 ## Built, and not merged yet
 Each has its commits in a patch beside it.
-- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a flood. Receipts gained nothing.
-- [staffing](staffing.md): waking only as many lanes as the link needs saved no CPU time, and was left out.
+- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
+- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
+- [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
+- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.

@@ -79,17 +79,6 @@ A later audit found that the referee excused too much:
 | A running domain that needs `take-over` | It orders that only for a domain that arrives paused |
 | [A move that is undone after virsh has succeeded](../decisions/libvirt-handover.md#a-domain-that-arrives-paused), since it kept the source of two paused copies | It keeps the destination then, and the source must not have run |
 
-## Newer libvirts
-Each was run once, on three cores of a busy machine.
-
-| | what ran | result |
-| --- | --- | --- |
-| 11.3, QEMU 10.0 | `PAGEFERRY_TEST_LIBVIRT=11 ./dev chaos libvirt --moves 25`, with seed 1 | 39 tries, of which 25 moved and 14 stayed. 17,391 acknowledged writes were checked, and no promise was broken |
-| | The whole table of kinds, and four tests of `test_libvirt.py` | Passed. The rest of the suite has not been run there |
-| 12.8, QEMU 11.1 | The table of kinds, `--parallel` with its fallback, and a Linux guest with and without postcopy | All moved as on 11.3, with no change to the proxy. But that QEMU no longer blocks NVMe, which is so `postcopy only` there |
-
-QEMU 10.0 refused the agents' certificates for `--tls`, since their key usage lacks `keyEncipherment`. The lab now gives QEMU one of its own.
-
 ## Without postcopy, against QEMU's precopy
 `./dev bench libvirt --memory 4GiB --vcpus 4`: SQLite on KVM, flat out, over 25 Gbit without TLS, with 300 ms allowed. Both runs of each are given.
 **The machine was busy,** with a load of 60 to 190, and normal throughput ranged from 230,000 to 700,000 transactions a second. It has not been run at 12 GiB or on quiet cores.

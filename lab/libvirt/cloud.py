@@ -4,7 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
-from qemu import Site, versions
+from qemu import Site
 from rig import network
 
 from .host import QEMU_UID, LibvirtHost
@@ -30,8 +30,6 @@ class Cloud(Site):
     def __init__(self, rig, qemu_user="libvirt-qemu", keepalive_s=30, packages=""):
         super().__init__(rig)
         self.qemu_user, self.domains, self.members = qemu_user, [], []
-        if not packages and versions.LIBVIRT != "9":
-            packages = versions.newer_libvirt(rig.programs)
         self.keepalive_s, self.packages = keepalive_s, packages
         self._free_addresses = iter(range(100, 255))
         network.ip(

@@ -152,39 +152,19 @@ class LibvirtHost:
     def allow_cleartext_fallback(self):
         (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()
 
-    def share_small_pages(self):
-        """As docs/support.md has it, without a new folder on this machine."""
-        script = """mount -t tmpfs -o mode=755 none /var/lib
-            mount --mkdir --bind /run/pageferry/lib /var/lib/libvirt
-            mount --mkdir -t tmpfs -o size=0,huge=always,mode=1733 none /var/lib/pageferry-memory"""
-        inside = ["nsenter", "-t", str(self._init), "--mount"]
-        subprocess.run([*inside, "sh", "-ec", script], check=True)
-
     def replace_file(self, path, file):
         """The daemons here, and their QEMUs, find that file at `path`."""
         inside = ["nsenter", "-t", str(self._init), "--mount"]
         subprocess.run([*inside, "mount", "--bind", file, path], check=True)
 
-    def set_up_migration_tls(self, *addresses):
-        """Gives QEMU a certificate for `virsh migrate --tls`. QEMU 10.0 takes none of ours."""
-        pki = self._cloud.storage / "pki"
-        if not pki.exists():
-            pki.mkdir()
-            make = "openssl req -config /dev/null -x509 -newkey ec -pkeyopt group:P-256 -nodes"
-            names = ",".join(f"DNS:{host.name}" for host in self._cloud.members)
-            names += "".join(f",IP:{address}" for address in addresses)
-            for name, more in (
-                ("ca", "basicConstraints=CA:true"),
-                ("host", f"subjectAltName={names} -CA ca-cert -CAkey ca-key"),
-            ):
-                files = f"-subj /CN={name} -keyout {name}-key -out {name}-cert"
-                command = f"{make} {files} -addext {more}".split()
-                subprocess.run(command, cwd=pki, check=True, capture_output=True)
-        files = {"ca-cert": "ca-cert"}
+    def set_up_migration_tls(self):
+        """Gives QEMU the agent's certificate, for `virsh migrate --tls`."""
+        ca, certificate, key = (self.agent.config[f"tls.{k}"] for k in ("ca", "certificate", "key"))
+        files = {"ca-cert": ca}
         for side in ("server", "client"):
-            files |= {f"{side}-cert": "host-cert", f"{side}-key": "host-key"}
+            files |= {f"{side}-cert": certificate, f"{side}-key": key}
         for name, file in files.items():
-            shutil.copyfile(pki / file, self.folder / f"etc/libvirt/pki/{name}.pem")
+            shutil.copyfile(file, self.folder / f"etc/libvirt/pki/{name}.pem")
 
     # libvirtd and its QEMUs.
 
@@ -282,15 +262,6 @@ class LibvirtHost:
         lines = self.virsh("domjobinfo", "--rawstats", domain, *flags).splitlines()
         pairs = (line.split(":", 1) for line in lines if ":" in line)
         return {key: int(value) if value.strip().isdigit() else value for key, value in pairs}
-
-    def has_job(self, domain: str) -> bool:
-        """Unlike job(), also at a migration's destination, which gives no statistics meanwhile."""
-        try:
-            return bool(self.job(domain)["Job type"])
-        except VirshError as error:
-            if "available only on the source host" not in str(error):
-                raise
-            return True
 
     def watch_events(self):
         """Returns a function that gives all that `virsh event` has printed since this call."""

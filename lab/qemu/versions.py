@@ -14,8 +14,6 @@ QEMU = "qemu-system-x86_64"
 # "newest" is left out unless it is asked for, since that suite changes from day to day. Any other
 # word is the path of a QEMU.
 VERSIONS = tuple(os.environ.get("PAGEFERRY_TEST_QEMUS", "7.2 10").split())
-# What libvirt's hosts have unless a test chooses: "9", "11" or "newest".
-LIBVIRT = os.environ.get("PAGEFERRY_TEST_LIBVIRT", "9")
 
 _RELEASE = "bookworm"
 _NEWEST_SUITE = "sid"
@@ -56,12 +54,12 @@ def _download_backport(folder: str, packages: tuple[str, ...] = _PACKAGES) -> No
     _download(folder, suite, "download", *(f"{name}/{suite}" for name in packages))
 
 
-def _download_newest(folder: str, packages: tuple[str, ...] = _PACKAGES) -> None:
+def _download_newest(folder: str) -> None:
     """With all that it needs, down to the C library. To apt, nothing is installed here."""
     Path(folder, "status").touch()
     places = f"-oDir::State::Status={folder}/status", f"-oDir::Cache::Archives={folder}"
     only_download = "install", "--download-only", "--no-install-recommends"
-    _download(folder, _NEWEST_SUITE, *places, *only_download, *packages)
+    _download(folder, _NEWEST_SUITE, *places, *only_download, *_PACKAGES)
 
 
 def _bind_to_own_libraries(root: Path, home: Path) -> None:
@@ -90,10 +88,7 @@ def program(version, programs):
     return str(root / "usr/bin" / QEMU)
 
 
-def newer_libvirt(programs: Path) -> Path:
-    """Returns a folder in which libvirt 11 and QEMU 10 are unpacked, or the newest if asked for."""
-    if LIBVIRT == "newest":
-        newest = functools.partial(_download_newest, packages=_WITH_LIBVIRT)
-        return unpacked(programs.parent / "debian-newest-libvirt", newest)
+def newer_libvirt(programs):
+    """Returns a folder in which libvirt 11 and QEMU 10 are unpacked."""
     download = functools.partial(_download_backport, packages=_WITH_LIBVIRT)
     return unpacked(programs.parent / "debian-libvirt", download)

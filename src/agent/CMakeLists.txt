@@ -35,9 +35,9 @@ pageferry_library(agent
     migration/comparer.cc
     migration/connection.cc
     migration/debriefs.cc
+    migration/departure_note.cc
     migration/dial.cc
     migration/fillers.cc
-    migration/flood_guard.cc
     migration/farewells.cc
     migration/keeper.cc
     migration/leaving_vm.cc
@@ -52,7 +52,6 @@ pageferry_library(agent
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc
-    dry_run/whereabouts.cc
     api/api_server.cc
     libvirt/attempts.cc
     libvirt/domains.cc
@@ -62,7 +61,6 @@ pageferry_library(agent
     libvirt/libvirtd.cc
     libvirt/order_file.cc libvirt/ordered_move.cc
     libvirt/postcopy_orders.cc
-    libvirt/verdicts.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
     membership/planner_call.cc
@@ -112,7 +110,6 @@ pageferry_test(agent
     migration/probes_test.cc
     migration/connection_test.cc
     migration/fillers_test.cc
-    migration/flood_guard_test.cc
     migration/ledger_file_test.cc
     migration/steering_test.cc
     dry_run/inquiry_test.cc

@@ -80,16 +80,12 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
 
 wire::Prospect Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
   wire::Prospect prospect = prospect_for(host_, hello, peer);
-  auto may_run_here = [&](const auto& migration) {
-    const Record record = migration->record();
-    // Only its source knows whether a copy that is loaded has been handed over.
-    bool may_be_handed_over = record.role == Role::kDestination && record.stage == Stage::kPaused &&
-                              record.peer.view() != peer;
+  auto runs_in_postcopy = [&](const auto& migration) {
     return migration->vm_name() == hello.vm.view() &&
-           (ownership::has_taken_vm_in(record) || may_be_handed_over);
+           ownership::has_taken_vm_in(migration->record());
   };
   prospect.runs_vm |= host_.vms.is_arriving(hello.vm.view()) &&
-                      std::ranges::any_of(roster_.under_way(), may_run_here);
+                      std::ranges::any_of(roster_.under_way(), runs_in_postcopy);
   Result<> welcome = door_.check_open_to(peer, door_.state());
   if (welcome) welcome = check_room_for(peer);
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());

@@ -6,7 +6,6 @@
 #include "agent/dry_run/agreement.h"
 #include "agent/dry_run/dry_run.h"
 #include "agent/host/headroom.h"
-#include "agent/migration/steering.h"
 #include "agent/requests.h"
 #include "core/ownership/staleness.h"
 #include "daemon/log.h"
@@ -41,6 +40,12 @@ Result<v1::Prediction> Dispatcher::dry_run(const v1::DryRunRequest& request,
   PF_TRY(roster_.check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(roster_.under_way().size()));
   Vm vm = PF_TRY(host_.vms.find_running(name));
+  if (vm->is_managed()) {
+    return fail(kRefused,
+                "the move of {} cannot be predicted: its manager, such as libvirt, chooses how it "
+                "goes, and starts the VMM at the destination only then",
+                name);
+  }
   PF_TRY(check_is_not_left_paused(vm));
 
   // It makes way for a real migration, and does not keep the memory of a VM that has gone.
@@ -78,37 +83,13 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   v1::MigrateRequest request;
   request.set_destination(join_host_port(orders.destination, host_.config.link.urgent_port));
   request.set_bulk_port(host_.config.link.bulk_port);
-  request.set_verify(orders.has(PAGEFERRY_VERIFY));
   request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
   Record record = PF_TRY(record_for(request));
   record.ticket = PF_TRY(host_.ticket_of(*vm, record));
   record.request = orders.request;
-  if (takes_turn_to_verify(vm, orders)) record.verify = 1;
   record.cap = Cap::without_postcopy(orders.has(PAGEFERRY_ALLOW_THROTTLE));
   PF_TRY(begin_outgoing(vm, record))->steer(orders);
   return {};
-}
-
-// Comparing comes after the pause, and a move that has no time for it there would never end.
-bool Dispatcher::takes_turn_to_verify(const Vm& vm, const vmm::Steer& orders) {
-  const Config::Libvirt& config = host_.config.libvirt;
-  if (config.verify_one_in == 0) return false;
-  uint64_t bytes = 0;
-  for (const RegionShape& region : vm->memory().shapes()) bytes += region.bytes;
-  Duration needed = 2 * host_.settings().comparing.time_for(bytes);
-  bool may_use_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY) && !config.postcopy_command.empty();
-  bool has_time = needed <= terms_of(orders).max_downtime ||
-                  (may_use_postcopy && needed <= config.max_postcopy.value_or(needed));
-  return moves_until_verifying_.with([&](unsigned& left) {
-    if (left > 0) {
-      --left;
-      return false;
-    }
-    if (has_time) left = config.verify_one_in - 1;
-    if (!has_time)
-      log::warn("a move goes unverified, for want of postcopy or downtime", {{"vm", vm->name()}});
-    return has_time;
-  });
 }
 
 Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, const Record& record) {
@@ -125,7 +106,6 @@ Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, cons
     (*file)->ledger().marks().follows_cancelled = previous_if_cancelled(vm);
     // From here on the migration outlives this agent.
     vm->begin(*std::move(copy));
-    if (record.verify != 0 && vm->has_dirty_log()) vm->say_it_verifies();
     auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);
     roster_.run(migration);
     return migration;

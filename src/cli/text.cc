@@ -276,33 +276,21 @@ std::string table(const v1::ListMigrationsResponse& list) {
   return align(rows);
 }
 
-std::string word_for(const v1::Vm::Verdict& verdict) {
-  constexpr const char* kWords[] = {"unknown", "pageferry", "postcopy only", "QEMU's own",
-                                    "cannot move"};
-  return kWords[v1::Vm::Verdict::Kind_IsValid(verdict.kind()) ? verdict.kind() : 0];
-}
-
-std::string explanation_of(std::string_view vm, const v1::Vm::Verdict& verdict) {
-  if (verdict.reason().empty()) return "";
-  std::string remedy = verdict.remedy().empty() ? "" : " " + verdict.remedy() + ".";
-  if (!remedy.empty()) remedy[1] = static_cast<char>(std::toupper(remedy[1]));
-  return fmt::format("{}: {}, because {}.{}\n", vm, word_for(verdict), verdict.reason(), remedy);
-}
-
 std::string table(const v1::ListVmsResponse& list) {
   std::string doubt =
       list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
   if (list.vms().empty()) return "No VMM is attached.\n" + doubt;
-  std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY", "MOVER"}};
+  std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY"}};
   std::string blocked;
   for (const v1::Vm& vm : list.vms()) {
     std::vector<RegionShape> shapes;
     for (const v1::Region& region : vm.regions()) {
       shapes.push_back({region.bytes(), region.page_bytes()});
     }
-    rows.push_back({vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()),
-                    describe(shapes), vm.has_verdict() ? word_for(vm.verdict()) : "-"});
-    blocked += explanation_of(vm.name(), vm.verdict());
+    rows.push_back(
+        {vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()), describe(shapes)});
+    if (!vm.blocker().empty())
+      blocked += fmt::format("QEMU cannot migrate {}: {}\n", vm.name(), vm.blocker());
     if (vm.has_fence() && !vm.fence().is_there())
       blocked += fmt::format("{} has no fence: {}.\n", vm.name(), vm.fence().why_none());
   }

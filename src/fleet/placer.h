@@ -11,7 +11,7 @@
 namespace pageferry::fleet {
 
 inline constexpr const char* kNoCapForDomains =
-    "it is libvirt's, and takes no --max-postcopy; set libvirt.max_postcopy on its host";
+    "it is libvirt's, and takes no --max-postcopy; set any limit in libvirt.migrate_command";
 
 struct Placement {
   const Vm* vm = nullptr;

@@ -1,6 +1,6 @@
 # The dry run of every domain said that it would not move
 
-**Fixed.** Cost: the forecast takes it that postcopy is permitted.
+**Fixed.** Cost: a domain has no dry run.
 
 Found by the audit.
 
@@ -8,6 +8,6 @@ Found by the audit.
 
 **Cause.** libvirt starts the destination's QEMU only as a move begins.
 
-**Fix.** At first it was refused, with the reason. Now the destination answers that a VMM would be started, and the source [adds the domain's verdict](../../decisions/verdicts.md).
+**Fix.** It is refused, with the reason. Asking only about room would still have predicted a postcopy that libvirt's flags may forbid.
 
-**Test.** `test_every_view_has_the_verdicts`.
+**Test.** `test_a_dry_run_of_a_domain_says_that_it_cannot_tell`.

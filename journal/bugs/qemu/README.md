@@ -5,7 +5,6 @@
 | bug | state |
 | --- | --- |
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | partly fixed |
-| [Finding a VM's verdict kept QEMU 7.2 from exiting](verdict-kept-qemu-from-exiting.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |

@@ -4,10 +4,9 @@
 
 | bug | state |
 | --- | --- |
+| [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
-| [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
-| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |

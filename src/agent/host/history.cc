@@ -109,11 +109,6 @@ Result<> History::amend(const std::string& id, const std::function<bool(v1::Migr
   return store(id);
 }
 
-void History::show_early(std::string_view id, const std::function<void(v1::Migration&)>& change) {
-  ScopedLock lock(mutex_);
-  if (auto found = records_.find(id); found != records_.end()) change(found->second);
-}
-
 bool History::has_amended(std::string_view id) const {
   ScopedLock lock(mutex_);
   return !amending_.contains(id);

@@ -60,9 +60,6 @@ class History {
   // save comes in between.
   Result<> amend(const std::string& id, const std::function<bool(v1::Migration&)>& change);
 
-  // Changes what find() and all() see of that record, if there is one, ahead of its next save.
-  void show_early(std::string_view id, const std::function<void(v1::Migration&)>& change);
-
   // False until what amend() has made of it is durable.
   bool has_amended(std::string_view id) const;
 

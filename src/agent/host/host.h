@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "agent/config/config.h"
+#include "agent/host/departures.h"
 #include "agent/host/history.h"
 #include "agent/host/host_facts.h"
 #include "agent/host/launcher.h"
@@ -21,7 +22,6 @@
 #include "core/handover/ending.h"
 #include "driver/host.h"
 #include "net/tls_context.h"
-#include "os/aging.h"
 #include "os/thread.h"
 #include "os/watchdog.h"
 
@@ -96,6 +96,7 @@ struct Host {
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};
+  Departures departures;
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
   Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;
@@ -105,8 +106,6 @@ struct Host {
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.
   Fd pagemap;                         // The agent's own.
 
-  // A lane that is idle wakes for each heartbeat. One that gets no core would pass for cut off.
-  Aging aging{settings().heartbeat() * 3 / 2, realtime()};
   SystemRuntime runtime{realtime()};
   driver::Host driver{runtime,
                       {.settings = settings(),

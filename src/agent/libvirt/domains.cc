@@ -10,7 +10,6 @@
 #include <cstdlib>
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "base/units.h"
 #include "base/vm_spec.h"
@@ -62,6 +61,25 @@ void add_backend(v1::Vm& vm, const json& object) {
 uint64_t parse_memory_option(const std::string& value) {
   return value.starts_with("size=") ? std::strtoull(value.c_str() + 5, nullptr, 10) * kKiB
                                     : std::strtoull(value.c_str(), nullptr, 10) * kMiB;
+}
+
+// Returns whether the domain has slots for DIMMs. `fixed` gets the regions that are not DIMMs.
+bool read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Region>& fixed) {
+  std::ifstream in(file);
+  uint64_t bytes = 0;
+  bool has_slots = false;
+  for (std::string option, value; std::getline(in, value, '\0'); option = value) {
+    if (option == "-m") bytes = parse_memory_option(value);
+    has_slots |= option == "-m" && value.contains(",slots=");
+    int before = vm.regions_size();
+    if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
+    if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
+      fixed.push_back(vm.regions(before));
+    if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
+  }
+  if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
+  if (fixed.empty() && !vm.regions().empty()) fixed.push_back(vm.regions(0));
+  return has_slots;
 }
 
 // libvirt backs a DIMM as it does its node unless it is told otherwise. `before` has the nodes.
@@ -167,14 +185,6 @@ fs::path Domains::file_of(const v1::Vm& domain) const {
       return run_dir_ / (name + ".xml");
   }
   return run_dir_;  // This never goes, so nothing is concluded.
-}
-
-bool Domains::may_have_adapter(const v1::Vm& domain) {
-  return known_.with([&](const Known& all) {
-    return std::ranges::none_of(all | std::views::values, [&](const Domain& known) {
-      return known.vm.pid() == domain.pid() && !known.vm.regions().empty() && !known.has_adapter;
-    });
-  });
 }
 
 // The number in the pid file outlasts its process, and QEMU can rewrite both that and its command
@@ -321,32 +331,14 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   if (same != known.end() && same->second.vm.pid() == pid && !same->second.vm.regions().empty()) {
     return same->second;
   }
-  Domain domain;
-  domain.vm.set_name(printable(name));
-  domain.vm.set_state(v1::Vm::STATE_RUNNING);
-  domain.vm.set_pid(pid);
-  domain.vm.set_managed(true);
-  read_command_line(proc_ / std::to_string(pid) / "cmdline", domain);
-  return domain;
-}
-
-void Domains::read_command_line(const fs::path& file, Domain& domain) {
-  v1::Vm& vm = domain.vm;
-  std::vector<v1::Region>& fixed = domain.without_dimms;
-  std::ifstream in(file);
-  uint64_t bytes = 0;
-  for (std::string option, value; std::getline(in, value, '\0'); option = value) {
-    if (option == "-m") bytes = parse_memory_option(value);
-    domain.has_slots |= option == "-m" && value.contains(",slots=");
-    domain.has_adapter |= option == "-chardev" && value.starts_with("socket,id=pageferry,");
-    int before = vm.regions_size();
-    if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
-    if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
-      fixed.push_back(vm.regions(before));
-    if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
-  }
-  if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
-  if (fixed.empty() && !vm.regions().empty()) fixed.push_back(vm.regions(0));
+  v1::Vm vm;
+  vm.set_name(printable(name));
+  vm.set_state(v1::Vm::STATE_RUNNING);
+  vm.set_pid(pid);
+  vm.set_managed(true);
+  std::vector<v1::Region> regions;
+  bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm, regions);
+  return {.vm = std::move(vm), .without_dimms = std::move(regions), .has_slots = has_slots};
 }
 
 }  // namespace pageferry

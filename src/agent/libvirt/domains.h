@@ -37,9 +37,6 @@ class Domains {
   // The file that is there for as long as that one of list()'s domains is.
   std::filesystem::path file_of(const v1::Vm& domain) const;
 
-  // False if that one of list()'s domains is known to have another emulator than ours.
-  bool may_have_adapter(const v1::Vm& domain);
-
   struct Qemu {
     std::string domain;  // libvirt's name.
     pid_t pid = 0;       // It holds the lock on the domain's pid file. Zero if nobody does.
@@ -87,8 +84,7 @@ class Domains {
   struct Domain {
     v1::Vm vm;
     std::vector<v1::Region> without_dimms;
-    bool has_slots = false;  // For DIMMs.
-    bool has_adapter = false;
+    bool has_slots = false;                      // For DIMMs.
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
     bool is_paused = false;
     std::optional<std::filesystem::file_time_type> paused_from;  // The same for `is_paused`.
@@ -96,7 +92,6 @@ class Domains {
   using Known = std::map<std::string, Domain>;
 
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
-  static void read_command_line(const std::filesystem::path& file, Domain& domain);
   Domain describe(const std::string& name, const Known& known) const;
   void follow_dimms(const std::string& name, Domain& domain);
 

@@ -75,9 +75,7 @@ std::string PostcopyOrders::note_for(const v1::Migration& move) {
   const std::string& last_result = order->second.last_result;
   const std::shared_ptr<Run>& run = order->second.run;
   if (!last_result.empty()) return last_result + "; precopy goes on";
-  bool is_over_cap = move.has_postcopy_cap() && !order->second.is_asked_for &&
-                     move.postcopy_forecast_s() > move.postcopy_cap().max_postcopy_s();
-  if (!run) return is_over_cap ? "it would outlast libvirt.max_postcopy; precopy goes on" : "";
+  if (!run) return "";
   return fmt::format("libvirt.postcopy_command has been running for {}; precopy goes on",
                      format_duration(now() - run->began));
 }

@@ -26,7 +26,6 @@ class Farewells {
   static void note_if_owed(const Record& record, v1::Migration& ended);
   static void note_former_destinations(std::span<const Record> routes, v1::Migration& ended);
   static void note_where_to_ask(const Record& record, v1::Migration& open);
-  static void note_if_gone(const Record& record, v1::Migration& saved);
 
   // Takes up all that the history still owes.
   explicit Farewells(Host& host);

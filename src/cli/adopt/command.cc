@@ -33,23 +33,25 @@ struct Plan {
   void add(const Steps& more) { steps.insert(steps.end(), more.begin(), more.end()); }
 };
 
-std::vector<fs::path> files_of_domains(const Options& options, std::string_view extension) {
-  return files_in(load_config(options.config).value_or(Config()).libvirt.run_dir, extension);
+template <typename T>
+Result<T> about(const fs::path& file, Result<T> result) {
+  if (result) return result;
+  return fail(result.error().kind, "{}: {}", file.native(), result.error().message);
 }
 
-// libvirtd gives its moves up when it restarts. The agent's go on.
-Result<> check_no_domain_moves(const Options& options) {
-  for (const fs::path& file : files_of_domains(options, ".xml")) {
-    if (read_text(file).value_or("").contains(" async='migration "))
-      return fail(kRefused, "that would end the migration of {}", file.stem().native());
+std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+    if (entry.path().extension() == extension) files.push_back(entry);
   }
-  return {};
+  return files;
 }
 
 // Replaces a daemon's file, and restarts the daemon. A note in /run keeps the restart due until
 // it has happened, so that a second run makes up for an interrupted one.
 Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::string_view what,
-                        const std::string& unit, const Options& options) {
+                        const std::string& unit) {
   fs::path due = fmt::format("/run/pageferry-adopt.{}", unit);
   bool has_systemd = ::access("/run/systemd/system", F_OK) == 0;
   Steps steps;
@@ -60,8 +62,7 @@ Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::stri
     });
   }
   if (has_systemd && (!steps.empty() || ::access(due.c_str(), F_OK) == 0)) {
-    steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=, &options]() -> Result<> {
-      if (unit == "libvirtd") PF_TRY(check_no_domain_moves(options));
+    steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=]() -> Result<> {
       PF_TRY(output_of("systemctl try-restart " + unit));
       return remove_file(due);
     });
@@ -74,13 +75,18 @@ Result<Config> config_of(std::string_view text) {
   return load_config(fmt::format("/proc/self/fd/{}", file.get()));
 }
 
-Result<Cores> cores_in(const fs::path& file) {
-  return about(file, parse_cores(PF_TRY(read_text(file))));
+Result<Cores> cores_in(const fs::path& file, Result<Cores> (*parse)(std::string_view)) {
+  return about(file, parse(PF_TRY(read_text(file))));
 }
 
 // The value that threads.cpus should get, or "" if it is right as it is.
 Result<std::string> choose_cores(const Config& config) {
-  Cores dedicated = PF_TRY(read_novas_cores());
+  Cores dedicated;
+  for (const char* folder :
+       {"/etc/nova", "/etc/nova/nova.conf.d", "/etc/nova/nova-compute.conf.d"}) {
+    for (const fs::path& file : files_in(folder, ".conf"))
+      dedicated.merge(PF_TRY(cores_in(file, dedicated_by_nova)));
+  }
   auto is_dedicated = [&](unsigned core) { return dedicated.contains(core); };
   if (std::ranges::any_of(config.threads.cpus, is_dedicated)) {
     return fail(kRefused, "threads.cpus has some of cores {}, which Nova dedicates to VMs",
@@ -88,16 +94,15 @@ Result<std::string> choose_cores(const Config& config) {
   }
   // An operator may have isolated cores for the agent itself.
   if (!config.threads.cpus.empty()) return "";
-  dedicated.merge(PF_TRY(cores_in("/sys/devices/system/cpu/isolated")));
-  Cores others = PF_TRY(cores_in("/sys/devices/system/cpu/online"));
+  dedicated.merge(PF_TRY(cores_in("/sys/devices/system/cpu/isolated", parse_cores)));
+  Cores others = PF_TRY(cores_in("/sys/devices/system/cpu/online", parse_cores));
   if (std::erase_if(others, is_dedicated) == 0) return "";
   if (others.empty())
     return fail(kRefused, "all cores are dedicated to VMs. Leave some for the host and the agent");
   return format_cores(others);
 }
 
-Result<Steps> plan_agents_file(const Options& options, const std::string& user) {
-  const fs::path file = options.config;
+Result<Steps> plan_agents_file(const fs::path& file, const std::string& user) {
   PF_TRY(load_config(file));
   std::optional<uid_t> id = find_user(user);
   if (!id) return fail(kInvalid, "libvirt runs QEMU as {}, but there is no such user", user);
@@ -114,22 +119,7 @@ Result<Steps> plan_agents_file(const Options& options, const std::string& user) 
     changes.push_back("keep the agent on cores " + cores);
   }
   if (changes.empty()) changes.emplace_back("take out what is no longer needed");
-  return plan_edit(file, text, fmt::format("{}", fmt::join(changes, ", and ")), "pageferry-agent",
-                   options);
-}
-
-// The package has done this for libvirt's usual user, and neither is undone. `user` exists.
-Result<Steps> plan_joining_group(const std::string& user) {
-  uid_t id = find_user(user).value_or(0);
-  if (id == 0 || !output_of("getent group pageferry-vm")) return Steps();
-  std::string groups = PF_TRY(output_of(fmt::format("id --groups --name {}", id)));
-  if (fmt::format(" {} ", groups).contains(" pageferry-vm ")) return Steps();
-  auto join = [=]() -> Result<> {
-    PF_TRY(
-        output_of(fmt::format(R"sh(gpasswd --add "$(id --user --name {})" pageferry-vm)sh", id)));
-    return {};
-  };
-  return Steps{{fmt::format("put {} in the group pageferry-vm, for /dev/userfaultfd", user), join}};
+  return plan_edit(file, text, fmt::format("{}", fmt::join(changes, ", and ")), "pageferry-agent");
 }
 
 // The path comes last, so that no domain starts on pageferry before it can attach.
@@ -139,10 +129,8 @@ Result<Plan> plan_adopting(const Options& options) {
   std::string user = PF_TRY(about(kQemuConf, read_qemu_conf(conf))).user;
   conf = PF_TRY(about(kQemuConf, with_userfaultfd(conf)));
   Plan plan;
-  plan.add(PF_TRY(plan_agents_file(options, user)));
-  plan.add(PF_TRY(plan_joining_group(user)));
-  plan.add(
-      PF_TRY(plan_edit(kQemuConf, conf, "let QEMU open /dev/userfaultfd", "libvirtd", options)));
+  plan.add(PF_TRY(plan_agents_file(options.config, user)));
+  plan.add(PF_TRY(plan_edit(kQemuConf, conf, "let QEMU open /dev/userfaultfd", "libvirtd")));
   plan.add(path);
   plan.notes.emplace_back("A running domain comes onto pageferry when it next starts or arrives.");
   if (::access(kCleartext, F_OK) != 0) {
@@ -154,7 +142,8 @@ Result<Plan> plan_adopting(const Options& options) {
 }
 
 bool a_domain_runs_on_pageferry(const Options& options) {
-  return std::ranges::any_of(files_of_domains(options, ".pid"), [](const fs::path& file) {
+  fs::path run_dir = load_config(options.config).value_or(Config()).libvirt.run_dir;
+  return std::ranges::any_of(files_in(run_dir, ".pid"), [](const fs::path& file) {
     pid_t qemu = 0;
     std::ifstream(file) >> qemu;
     return read_text(fmt::format("/proc/{}/maps", qemu)).value_or("").contains("libpageferry-qemu");
@@ -173,8 +162,7 @@ Result<Plan> plan_undoing(const Options& options) {
   for (auto [file, unit] :
        {std::pair(options.config.c_str(), "pageferry-agent"), std::pair(kQemuConf, "libvirtd")}) {
     if (Result<std::string> text = read_text(file))
-      plan.add(
-          PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit, options)));
+      plan.add(PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit)));
   }
   return plan;
 }
@@ -204,9 +192,8 @@ Exit adopt(const Options& options) {
                      taken.error().message);
     }
   }
-  print(options.json   ? json_line({{"adopted", !options.undo}})
-        : options.undo ? "This host is not adopted.\n"
-                       : "This host is adopted.\n");
+  if (!options.json)
+    print(options.undo ? "This host is not adopted.\n" : "This host is adopted.\n");
   return ExitCode::kOk;
 }
 

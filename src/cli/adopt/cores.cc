@@ -5,7 +5,6 @@
 #include <regex>
 #include <sstream>
 
-#include "cli/adopt/steps.h"
 #include "daemon/config_reader.h"
 
 namespace pageferry::cli {
@@ -37,8 +36,6 @@ std::string format_cores(const Cores& cores) {
   return text;
 }
 
-namespace {
-
 Result<Cores> dedicated_by_nova(std::string_view nova_conf) {
   // An indented line continues the value above it.
   static const std::regex kSetting(R"((cpu_dedicated_set|vcpu_pin_set)\s*[=:]([\s\S]*))");
@@ -53,20 +50,6 @@ Result<Cores> dedicated_by_nova(std::string_view nova_conf) {
     if (is_in_value) value += continues ? line : (value.empty() ? "" : ",") + match.str(2);
   }
   return parse_cores(value);
-}
-
-}  // namespace
-
-Result<Cores> read_novas_cores() {
-  Cores cores;
-  for (const char* folder :
-       {"/etc/nova", "/etc/nova/nova.conf.d", "/etc/nova/nova-compute.conf.d"}) {
-    for (const std::filesystem::path& file : files_in(folder, ".conf")) {
-      std::string text = PF_TRY(read_text(file));
-      cores.merge(PF_TRY(about(file, dedicated_by_nova(text))));
-    }
-  }
-  return cores;
 }
 
 }  // namespace pageferry::cli

@@ -16,7 +16,7 @@ Result<Cores> parse_cores(std::string_view text);
 // Writes one as threads.cpus has it.
 std::string format_cores(const Cores& cores);
 
-// The cores to which Nova's files on this host have vCPUs pinned.
-Result<Cores> read_novas_cores();
+// The cores to which this file of Nova's has vCPUs pinned.
+Result<Cores> dedicated_by_nova(std::string_view nova_conf);
 
 }  // namespace pageferry::cli

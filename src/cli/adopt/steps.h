@@ -18,16 +18,6 @@ using Steps = std::vector<Step>;
 
 // What steps are made of.
 
-// Names the file in a failure.
-template <typename T>
-Result<T> about(const std::filesystem::path& file, Result<T> result) {
-  if (result) return result;
-  return fail(result.error().kind, "{}: {}", file.native(), result.error().message);
-}
-
-// None if the folder is missing.
-std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder,
-                                            std::string_view extension);
 Result<std::string> read_text(const std::filesystem::path& file);
 // Each of these replaces `file` in one go, durably. The first follows a link, and keeps the owner
 // and the mode.

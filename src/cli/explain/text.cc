@@ -35,11 +35,11 @@ std::string section(std::string_view title, const std::string& lines) {
 }
 
 std::string verdicts(const v1::Explanation& explanation) {
-  std::string first, others;
+  std::string lines;
   for (const auto& verdict : explanation.verdicts()) {
-    (first.empty() ? first : others) += wrapped("  * ", verdict.text() + " " + verdict.advice());
+    lines += wrapped("  * ", verdict.text() + " " + verdict.advice());
   }
-  return section("What stands out", first) + section("What may remain when that is mended", others);
+  return section("What stands out", lines);
 }
 
 std::string faults(const v1::Explanation& explanation) {

@@ -34,7 +34,6 @@ std::string state_of(const v1::HostStatus& host) {
 std::string trouble_of(const v1::HostStatus& host) {
   if (host.silent()) return "";
   if (!host.unaccounted().empty()) return host.unaccounted();
-  if (host.has_awaits_nova()) return host.awaits_nova();
   if (!host.disk_problem().empty() || host.expects().empty()) return host.disk_problem();
   return "it expects " + host.expects();
 }
@@ -57,19 +56,11 @@ bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.proble
 
 std::string departures_of(const v1::HostStatus& host) {
   if (host.departures().empty()) return "";
-  std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "MOVER", "STATE"}};
-  std::string explanations;
+  std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "STATE"}};
   for (const v1::Departure& vm : host.departures()) {
-    bool is_open = vm.placed_by_nova() && vm.to().empty() && !is_homeless(vm);
-    rows.push_back({"", vm.vm(), format_size(vm.bytes()), is_open ? "Nova's choice" : vm.to(),
-                    word_for(vm.verdict()), state_of(vm)});
-    explanations += explanation_of(vm.vm(), vm.verdict());
+    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm)});
   }
-  // Only a dry run has verdicts.
-  if (std::ranges::none_of(host.departures(), &v1::Departure::has_verdict)) {
-    for (Row& row : rows) row.erase(row.end() - 2);
-  }
-  return align(rows) + explanations;
+  return align(rows);
 }
 
 std::string headline_of(const v1::HostStatus& host) {

@@ -112,14 +112,10 @@ bool is_before_pause(const Move& saved, std::span<const Record> under_way) {
   });
 }
 
-const Move* find_departure(std::span<const Move> moves) {
-  const Move* latest = nullptr;
-  for (const Move& move : moves) {
-    if (move.role == Role::kDestination && move.outcome != Outcome::kCompleted) continue;
-    if (latest == nullptr || latest->began_before(move)) latest = &move;
-  }
-  if (latest == nullptr || latest->role != Role::kSource) return nullptr;
-  return !latest->has_ended() || latest->outcome == Outcome::kCompleted ? latest : nullptr;
+const Move* find_open_departure(std::span<const Move> moves) {
+  auto latest = std::ranges::max_element(moves, {}, &Move::place);
+  if (latest == moves.end() || latest->role != Role::kSource || latest->has_ended()) return nullptr;
+  return &*latest;
 }
 
 bool has_taken_vm_in(const Record& under_way) {

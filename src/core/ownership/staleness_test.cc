@@ -35,19 +35,14 @@ TEST(Staleness, ButNotItsOwnVmmNorOneThatLeavesNorAnEarlierMove) {
   EXPECT_FALSE(has_run_since(copy, {.boot_is_noted = true}));
 }
 
-TEST(Staleness, ABootAsksOnlyAfterTheLatestMoveIfThatLedAway) {
-  auto asks = [](const std::vector<Move>& moves) { return find_departure(moves) != nullptr; };
+TEST(Staleness, ABootAsksOnlyAfterTheLatestMoveIfThatLedAwayAndIsOpen) {
+  auto asks = [](const std::vector<Move>& moves) { return find_open_departure(moves) != nullptr; };
   EXPECT_TRUE(asks({paused(kSource)}));
   EXPECT_TRUE(asks({later(kSource), ended(paused(kDestination), Outcome::kCompleted)}));
   EXPECT_FALSE(asks({}));
   EXPECT_FALSE(asks({paused(kDestination)}));
   EXPECT_FALSE(asks({ended(paused(kSource), Outcome::kUnknown)}));
-  const Move left = ended(paused(kSource), Outcome::kCompleted);
-  EXPECT_TRUE(asks({left}));
-  EXPECT_TRUE(asks({left, later(kDestination)}));
-  EXPECT_TRUE(asks({left, ended(later(kDestination), Outcome::kFailed)}));
-  EXPECT_FALSE(asks({left, ended(later(kDestination), Outcome::kCompleted)}));
-  EXPECT_FALSE(asks({left, ended(later(kSource), Outcome::kCancelled)}));
+  EXPECT_FALSE(asks({paused(kSource), later(kDestination)}));
 }
 
 TEST(Staleness, ADestinationHasTheVmFromTheHandoverUnlessItIsLost) {

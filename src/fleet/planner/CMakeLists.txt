@@ -1,7 +1,6 @@
 pageferry_library(planner
   SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc leader.cc seal.cc leader_lease.cc server.cc session.cc
-    nova_courier.cc
-  LINKS pf_daemon pf_fleet pf_nova PkgConfig::HTTPLIB)
+  LINKS pf_daemon pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)
 target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")

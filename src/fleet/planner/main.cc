@@ -6,7 +6,6 @@
 #include "daemon/metrics_server.h"
 #include "fleet/planner/fleet_lock.h"
 #include "fleet/planner/metrics.h"
-#include "fleet/planner/nova_courier.h"
 #include "fleet/planner/server.h"
 #include "net/certs.h"
 #include "net/listener.h"
@@ -46,11 +45,10 @@ class Planner {
         leader_(config, std::move(keys.store), derive_seal_key(without_stray_spaces(own_.key)),
                 derive_seal_key(own_.key)) {}
 
-  Result<> serve(std::optional<nova::Api> nova) {
+  Result<> serve() {
     PF_TRY(listen());
     std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
         config_.metrics.listen, MetricsServer::kPlannerPort, [&] { return collect(); });
-    auto courier = nova ? std::make_unique<NovaCourier>(*std::move(nova), leader_) : nullptr;
     log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config_.cell}});
     serve_until_stopped(
         {.reload = [&] { return reload(); }, .check_pulse = [&] { return leader_.check_pulse(); }});
@@ -104,10 +102,8 @@ Result<> run(const std::filesystem::path& file, bool only_check) {
   PlannerConfig config = PF_TRY(load_planner_config(file));
   log::set_level(config.log_level);
   Keys keys = PF_TRY(load_keys(config));
-  std::optional<nova::Api> nova;
-  if (config.limits.asks_nova) nova = PF_TRY(nova::Api::open(config.nova.credential));
   if (only_check) return Listener::check(PF_TRY(Endpoint::resolve(config.listen, config.port)));
-  return Planner(file, config, std::move(keys)).serve(std::move(nova));
+  return Planner(file, config, std::move(keys)).serve();
 }
 
 }  // namespace

@@ -8,9 +8,7 @@ namespace pageferry::vmm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Attempt, id, destination, is_qemus, obstacle, stage,
                                                 error, started_unix_ms, ended_unix_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, way, why, verify)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, vm, stopped_unix_ms, blocker, attempts,
-                                                verdict)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, vm, stopped_unix_ms, blocker, attempts)
 
 std::string encode(const Facts& facts) {
   return nlohmann::json(facts).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);

@@ -17,33 +17,6 @@ inline std::string facts_socket_beside(const std::string& vmm_socket) {
   return vmm_socket + ".facts";
 }
 
-// An operator creates this to allow a fallback to QEMU's own migration without TLS. It is not in
-// the agent's configuration, since it must hold while no agent runs.
-// With it a domain still moves if either host lacks an agent, and there is no gain in speed to
-// measure. It is off because whoever can disturb the agents could then have memory sent in the
-// clear. Create it only while a fleet is partly converted, on a network that is trusted. See
-// journal/decisions/libvirt-proxy.md.
-inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
-
-// How the VM can leave, as far as that depends on the VM and its QEMU. A move goes by the same.
-struct Verdict {
-  // These travel as numbers, so only add to the end.
-  enum class Way : uint8_t {
-    kUnknown,
-    kPageferry,
-    kPostcopyOnly,   // A manager's move that does not permit postcopy is as kQemuIfAllowed.
-    kQemu,           // For something that it was started with, and so is its user's choice.
-    kQemuIfAllowed,  // With TLS, or with kPermissionFile.
-    kNone
-  };
-
-  Way way = Way::kUnknown;
-  std::string why;      // As in an error, a second sentence may say what to do.
-  bool verify = false;  // Its dirty log is used only by a move that verifies.
-
-  bool operator==(const Verdict&) const = default;
-};
-
 // A move that libvirt began at this QEMU, and that no agent carried.
 struct Attempt {
   // These travel as numbers, so only add to the end.
@@ -80,7 +53,6 @@ struct Facts {
   int64_t stopped_unix_ms = 0;    // Zero while its vCPUs run.
   std::string blocker;            // Why QEMU would refuse any migration of it.
   std::vector<Attempt> attempts;  // The latest, oldest first.
-  Verdict verdict;
 
   bool operator==(const Facts&) const = default;
 };

@@ -22,9 +22,9 @@ Result<pageferry_options> upgrade(const pageferry_options* given) {
   // A VMM that was built with a newer header is welcome, unless it uses what is new.
   std::string_view all(reinterpret_cast<const char*>(given), given->size);
   if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
-      (given->flags & ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES |
-                                PAGEFERRY_ALLOW_LENDING | PAGEFERRY_TRACKED_WRITES |
-                                PAGEFERRY_TELLS_OF_RUN | PAGEFERRY_UNPROVEN_LOG}) != 0) {
+      (given->flags &
+       ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES | PAGEFERRY_ALLOW_LENDING |
+                 PAGEFERRY_TRACKED_WRITES | PAGEFERRY_TELLS_OF_RUN}) != 0) {
     return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
   }
   pageferry_options options{};

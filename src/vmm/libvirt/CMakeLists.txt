@@ -3,7 +3,7 @@ find_package(nlohmann_json REQUIRED)
 # What needs neither QEMU nor libpageferry.
 pageferry_library(libvirt
   SOURCES arrival.cc command_line.cc departure.cc dialogue.cc job.cc launch.cc line_socket.cc
-          logbook.cc migration_port.cc preferences.cc sharing.cc
+          logbook.cc migration_port.cc preferences.cc
   LINKS pf_qemu pf_vmm nlohmann_json::nlohmann_json)
 
 # The proxy is part of the adapter.
@@ -17,5 +17,4 @@ add_dependencies(emulator pageferry-qemu)
 install(TARGETS emulator)
 
 pageferry_test(libvirt
-  SOURCES arrival_test.cc command_line_test.cc departure_test.cc logbook_test.cc sharing_test.cc
-          sockets_test.cc)
+  SOURCES arrival_test.cc command_line_test.cc departure_test.cc logbook_test.cc sockets_test.cc)

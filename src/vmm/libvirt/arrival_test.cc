@@ -42,27 +42,6 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
   EXPECT_EQ(to_libvirt.back(), "cont ok");
 }
 
-TEST_F(Arriving, NovaHearsOfNoPostcopyThatIsTooShortForNeutron) {
-  has_nova = true;
-  run_to_offer(/*with_postcopy=*/true);
-  command("cont");
-  hand_over();
-  agent_says(PAGEFERRY_PHASE_COMPLETED, /*with_postcopy=*/true);
-  wait(9s);
-  EXPECT_EQ(to_libvirt.back(), "cont ok");
-  EXPECT_FALSE(is_prepared);
-  wait(1s);
-  EXPECT_EQ(to_libvirt.back(), "completed");
-}
-
-TEST_F(Arriving, OtherManagersHearOfAPostcopysEndAtOnce) {
-  run_to_offer(/*with_postcopy=*/true);
-  command("cont");
-  hand_over();
-  agent_says(PAGEFERRY_PHASE_COMPLETED, /*with_postcopy=*/true);
-  EXPECT_EQ(to_libvirt.back(), "completed");
-}
-
 TEST_F(Arriving, AKeptDomainComesAsARestoreAndKeepsOffItsDisksUntilItIsThisHosts) {
   command("migrate-incoming", {{"uri", "fd:placeholder"}});
   command("cont");

@@ -36,8 +36,6 @@ std::optional<DomainCommand> read_command(std::span<const std::string> words) {
     if (option == "-name") command.name = name_in(value);
     if (option == "-uuid") uuid = value;
     if (option == "-incoming") command.incoming = true;
-    // Vendors rename the product, as to "OpenStack Compute".
-    if (option == "-smbios" && value.contains("OpenStack")) command.is_novas = true;
     if (option == "-chardev" && value.starts_with(kMonitor)) {
       std::from_chars(value.data() + kMonitor.size(), value.data() + value.size(),
                       command.listener);

@@ -13,7 +13,6 @@ struct DomainCommand {
   bool incoming = false;
   int listener = -1;        // The socket on which QEMU is to serve libvirt's monitor.
   size_t monitor_word = 0;  // Where that is said.
-  bool is_novas = false;
 
   bool operator==(const DomainCommand&) const = default;
 };

@@ -37,16 +37,6 @@ TEST(CommandLine, ADomainThatGoesByItsUuidHasTheTicketOfItsName) {
   EXPECT_EQ(read("a,,b,,").value().ticket, domain_ticket("a,b,"));
 }
 
-TEST(CommandLine, NovaIsKnownByWhatItTellsTheGuest) {
-  auto with_smbios = [](const char* table) {
-    return read_command(std::vector<std::string>{"qemu", "-uuid", kUuid, "-smbios", table,
-                                                 "-chardev", "socket,id=charmonitor,fd=31"})
-        .value();
-  };
-  EXPECT_TRUE(with_smbios("type=1,manufacturer=RDO,product=OpenStack Compute").is_novas);
-  EXPECT_FALSE(with_smbios("type=1,manufacturer=KubeVirt").is_novas);
-}
-
 TEST(CommandLine, AProbeIsNoDomain) {
   EXPECT_FALSE(read_command(std::vector<std::string>{"qemu", "-S", "-machine", "none", "-qmp",
                                                      "unix:qmp.monitor,server=on", "-daemonize"}));

@@ -52,7 +52,7 @@ class Departure final : public Job {
   Result<> steer();
   void follow_phase();
   Instant remind_of_completion();
-  Result<> ask_agent(const vmm::Verdict& verdict);
+  Result<> ask_agent();
   void do_without_agent();
   // Has QEMU's own migration take over, if that uses TLS or the operator has allowed it without.
   // Otherwise the move fails: whoever can reset a port must not get to read the VM's memory.
@@ -71,7 +71,6 @@ class Departure final : public Job {
   Json arguments_;  // Of libvirt's `migrate`.
   std::string destination_;
   uint64_t request_ = 0;
-  bool verifies_ = false;
   bool starts_postcopy_ = false;
   bool wants_vm_ = false;
   bool asks_for_vm_ = false;  // Unless all of it has been offered.

@@ -312,9 +312,9 @@ TEST_F(Leaving, TheDefinitionOrTheFlagsLeadToQemusOwnMigrationWithTheReason) {
     EXPECT_THAT(logged, HasSubstr(reason));
     EXPECT_FALSE(is_prepared);
   };
-  verdict = {vmm::Verdict::Way::kQemu, "vfio"};
+  definition = fail("vfio");
   expect_fallback("vfio");
-  verdict = {vmm::Verdict::Way::kPageferry};
+  definition = {};
   expect_fallback("xbzrle", {"xbzrle"});
 }
 
@@ -349,7 +349,7 @@ TEST_P(Hindered, TheMoveFailsUnlessQemuItselfHasTls) {
   EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters"));
   EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate ok", "failed"));
   EXPECT_THAT(text_in(report(), "error-desc"),
-              AllOf(HasSubstr(GetParam()), HasSubstr(vmm::kPermissionFile)));
+              AllOf(HasSubstr(GetParam()), HasSubstr(kPermissionFile)));
 }
 
 TEST_P(Hindered, QemuTakesOverWithTls) {

@@ -14,10 +14,8 @@ class Dialogue {
   // The id of the question that it puts to QEMU now and then.
   static constexpr const char* kBlockersId = "pageferry-blockers";
 
-  // `incoming` is whether QEMU waits for a VM. With `shares_memory`, the emulator has shared the
-  // domain's memory, and what is plugged in has to be shared too.
-  Dialogue(Domain& domain, bool incoming, bool shares_memory = false)
-      : domain_(domain), shares_memory_(shares_memory), incoming_(incoming) {}
+  // `incoming` is whether QEMU waits for a VM.
+  Dialogue(Domain& domain, bool incoming) : domain_(domain), incoming_(incoming) {}
 
   // Like QEMU, it takes one command at a time. libvirt may connect, or send a line, only while this
   // is true. So a libvirtd that restarts learns what has come of the last command of the one
@@ -29,7 +27,6 @@ class Dialogue {
 
   void handle_progress(const Progress& progress);
   void handle_resumed();
-  bool is_parallel() const { return preferences_.is_parallel(); }
   void handle_stream();
   void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.
@@ -56,12 +53,11 @@ class Dialogue {
   void handle_own_reply(const Json& reply);
   void handle_postcopy_refused(const std::string& why);
   Instant ask_for_blockers();
-  void handle_blockers(const Json& report);
+  void handle_blockers(const Json& reasons);
   // Null unless the latest migration was on pageferry.
   Job* job();
 
   Domain& domain_;
-  const bool shares_memory_;
   bool incoming_;  // And neither kind of migration has begun.
   bool arrives_natively_ = false;
   std::string why_native_;      // Of the latest migration, unless `departure_` knows.

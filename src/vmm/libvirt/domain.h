@@ -11,6 +11,14 @@
 
 namespace pageferry::libvirt {
 
+// An operator creates this to allow a fallback to QEMU's own migration without TLS. It is not in
+// the agent's configuration, since it must hold while no agent runs.
+// With it a domain still moves if either host lacks an agent, and there is no gain in speed to
+// measure. It is off because whoever can disturb the agents could then have memory sent in the
+// clear. Create it only while a fleet is partly converted, on a network that is trusted. See
+// journal/decisions/libvirt-proxy.md.
+inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
+
 // A copy of a pageferry_progress.
 struct Progress {
   uint64_t request = 0;
@@ -46,26 +54,24 @@ class Domain {
   virtual std::optional<std::string> keep_connection() = 0;
   // The IP address of "host:port". It is empty if there is none. This may wait for the resolver.
   virtual std::string resolve(const std::string& address) = 0;
-  // Only what the domain was started with leads to Way::kQemu. Neither the guest, an agent nor the
-  // network has a say in that.
-  virtual vmm::Verdict judge() = 0;
-  // Whether the file vmm::kPermissionFile exists.
+  // Fails if the domain was started with something that pageferry cannot move, such as private
+  // memory. Neither the guest, an agent nor the network has a say in this.
+  virtual Result<> check_definition() = 0;
+  // Whether the file kPermissionFile exists.
   virtual bool may_fall_back_in_the_clear() = 0;
-  // Discards and snapshots are held off until finish(), and the agent may pause the VM. Returns a
-  // number for the migration.
-  virtual Result<uint64_t> prepare_to_leave() = 0;
+  // Fails if pageferry cannot move the VM as it is now. Otherwise, discards and snapshots are held
+  // off until finish(), and the agent may pause the VM. Returns a number for the migration.
+  virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;
   // The agent may pause it no more. Returns false if it has begun to.
   virtual bool forbid_pause() = 0;
   // If the saved VM stays after all, it stays paused until libvirt's `cont`.
   virtual void leave_running_to_libvirt() = 0;
 
-  // Whether it is an instance of OpenStack's.
-  virtual bool is_novas() = 0;
   // Whether libvirt restores an image of await-domain's, which holds no VM, from this URI.
   virtual bool is_placeholder(const std::string& uri) = 0;
   // Tells the agent that the VM may come, and listens at "host:port", if any, in QEMU's place. If
-  // the source's QEMU begins a stream there, Dialogue::handle_stream() is called. Discards are held
-  // off until finish().
+  // the source sends anything there, Dialogue::handle_stream() is called. Discards are held off
+  // until finish().
   virtual Result<> await_vm(const std::optional<std::string>& address) = 0;
   // The agent has begun.
   virtual void prepare_to_load() = 0;
@@ -76,10 +82,6 @@ class Domain {
   virtual Result<> take_disks() = 0;
   // Undoes await_vm(), and sends the source's connection to QEMU with this line.
   virtual void give_stream_to_qemu(std::string_view line) = 0;
-  // The same for a stream that is parallel, in two steps. The first undoes await_vm(), but keeps
-  // the listener beyond finish(). The second is as MigrationPort::replace_listener().
-  virtual void keep_listener() = 0;
-  virtual Result<> give_listener_to_qemu(uint16_t qemus_port) = 0;
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
 

@@ -8,7 +8,6 @@
 
 #include "os/reboot_notice.h"
 #include "vmm/libvirt/domain.h"
-#include "vmm/libvirt/sharing.h"
 #include "vmm/move_notice.h"
 #include "vmm/qemu/safety.h"
 #include "vmm/qemu/teller.h"
@@ -20,11 +19,11 @@ constexpr const char* kOrders = "PAGEFERRY_LIBVIRT_ORDERS";
 
 // Nothing would be there to keep QEMU's own migration from sending memory in the clear.
 Result<> exec_without_proxy(std::vector<std::string> command, std::string_view why) {
-  if (::access(vmm::kPermissionFile, F_OK) != 0) {
+  if (::access(kPermissionFile, F_OK) != 0) {
     return fail(
         "the domain was not started, since only QEMU's own migration could move it: {}. Mend that, "
         "name QEMU itself as the emulator, or allow it by creating {}",
-        why, vmm::kPermissionFile);
+        why, kPermissionFile);
   }
   qemu::say({"only QEMU's own migration can move this domain: ", why});
   return qemu::exec(std::move(command));
@@ -45,14 +44,12 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
     return exec_without_proxy(std::move(command), found.error().message);
   }
 
-  bool has_shared = share_memory(command, shares_small_pages());
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
   qemu::preload(adapter, kOrders,
-                fmt::format("{} {} {:d} {} {} {} {:d} {:d}", domain->name, domain->ticket,
-                            domain->incoming, domain->listener, for_libvirt.ours.get(),
-                            for_adapter.ours.get(), has_shared, domain->is_novas));
+                fmt::format("{} {} {:d} {} {} {}", domain->name, domain->ticket, domain->incoming,
+                            domain->listener, for_libvirt.ours.get(), for_adapter.ours.get()));
   return qemu::exec(std::move(command));
 }
 
@@ -61,8 +58,7 @@ std::optional<Orders> take_orders() {
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
   if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory >>
-        domain.is_novas)) {
+        orders.libvirt_monitor >> orders.adapter_monitor)) {
     return {};
   }
   for (int fd : {domain.listener, orders.libvirt_monitor, orders.adapter_monitor}) {

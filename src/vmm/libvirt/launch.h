@@ -14,7 +14,6 @@ struct Orders {
   DomainCommand domain;
   int libvirt_monitor = -1;  // Our end of the monitor that QEMU takes for libvirt's.
   int adapter_monitor = -1;
-  bool has_shared_memory = false;  // Though libvirt asked for private.
 };
 
 // Replaces this process with `command`, with the adapter in it if that starts a domain. It returns

@@ -19,7 +19,7 @@ class Logging : public testing::Test, protected TestDomain {
     command("migrate", {{"uri", "fd:migrate"}});
   }
   void migrate_natively(std::initializer_list<const char*> statuses) {
-    verdict = {vmm::Verdict::Way::kQemu, "its memory is private"};
+    definition = fail("its memory is private");
     migrate();
     for (const char* status : statuses) qemu_shows(status);
   }

@@ -24,15 +24,15 @@ class ManagedVm final : private qemu::Manager {
   };
 
   // Call it before main(). It looks at the machine once QEMU has built it, on a thread of its own.
-  ManagedVm(DomainCommand domain, Fd monitor, qemu::Teller& teller);
+  ManagedVm(DomainCommand domain, Fd monitor);
 
   pollfd poll_request() const { return {bell_.fd(), POLLIN}; }
   News take_news();
 
   Result<> steer(const pageferry_orders& orders);
   void await_settings();
-  vmm::Verdict judge();
-  Result<uint64_t> prepare_to_leave();
+  Result<> check_definition();
+  Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
   bool forbid_pause();
   void leave_running_to_libvirt();
   Result<> await_vm();
@@ -58,12 +58,10 @@ class ManagedVm final : private qemu::Manager {
   Result<> in_background(std::move_only_function<void()> work);
   void await_background();
   Result<> open(Fd monitor);
-  vmm::Verdict judge_unopened() const;
   Result<> attach(bool incoming);
   std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;
-  const qemu::LogTrust trust_ = qemu::find_trust_in_log();
   qemu::Gate gate_;
   qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
   std::future<void> background_;  // It has the next three to itself.

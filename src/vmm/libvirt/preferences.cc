@@ -5,12 +5,11 @@
 namespace pageferry::libvirt {
 namespace {
 
-// --parallel turns multifd on, and the agents have several connections anyway.
-constexpr std::string_view kHonoured[] = {
-    "auto-converge",           "events",       "late-block-activate", "multifd",
-    "pause-before-switchover", "postcopy-ram", "return-path"};
-// Only a flag of the move turns these on: --compressed, --rdma-pin-all and --zerocopy.
-constexpr const char* kChosen[] = {"compress", "xbzrle", "rdma-pin-all", "zero-copy-send"};
+constexpr std::string_view kHonoured[] = {"auto-converge",       "events",
+                                          "late-block-activate", "pause-before-switchover",
+                                          "postcopy-ram",        "return-path"};
+// Only a flag of the move turns these on: --parallel, --compressed and --rdma-pin-all.
+constexpr const char* kChosen[] = {"multifd", "compress", "xbzrle", "rdma-pin-all"};
 // Where QEMU has these, libvirt turns them on by itself. They only tune QEMU's own stream.
 constexpr std::string_view kHidden[] = {"postcopy-preempt", "switchover-ack"};
 

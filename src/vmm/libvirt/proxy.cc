@@ -30,11 +30,10 @@ class Proxy final : private Domain {
  public:
   explicit Proxy(const Orders& orders)
       : listener_(orders.domain.listener),
-        is_novas_(orders.domain.is_novas),
         qemu_socket_(orders.libvirt_monitor),
         teller_(orders.domain.name),
-        vm_(orders.domain, Fd(orders.adapter_monitor), teller_),
-        dialogue_(*this, orders.domain.incoming, orders.has_shared_memory) {}
+        vm_(orders.domain, Fd(orders.adapter_monitor)),
+        dialogue_(*this, orders.domain.incoming) {}
 
   // Returns when QEMU has closed its monitor.
   void run();
@@ -58,12 +57,13 @@ class Proxy final : private Domain {
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
   std::string resolve(const std::string& address) override { return first_address_of(address); }
-  vmm::Verdict judge() override { return vm_.judge(); }
-  bool may_fall_back_in_the_clear() override { return ::access(vmm::kPermissionFile, F_OK) == 0; }
-  Result<uint64_t> prepare_to_leave() override { return vm_.prepare_to_leave(); }
+  Result<> check_definition() override { return vm_.check_definition(); }
+  bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
+  Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
+    return vm_.prepare_to_leave(may_use_postcopy);
+  }
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
-  bool is_novas() override { return is_novas_; }
   bool is_placeholder(const std::string& uri) override;
   Result<> await_vm(const std::optional<std::string>& address) override;
   void prepare_to_load() override { vm_.prepare_to_load(); }
@@ -71,21 +71,17 @@ class Proxy final : private Domain {
   void restore_settings() override { vm_.restore_settings(); }
   Result<> take_disks() override { return vm_.take_disks(); }
   void give_stream_to_qemu(std::string_view line) override;
-  void keep_listener() override;
-  Result<> give_listener_to_qemu(uint16_t qemus_port) override;
   void adopt_vm() override { vm_.adopt_vm(); }
   bool follow_memory() override { return vm_.follow_memory(); }
   void finish() override;
 
   const Fd listener_;
-  const bool is_novas_;
   const int qemu_socket_;
   LineSocket qemu_{Fd(qemu_socket_)};
   std::optional<LineSocket> libvirt_;
   bool is_called_ = false;  // libvirt waits at the listener.
   Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
-  std::optional<MigrationPort> kept_port_;
   Fd connection_;  // libvirt's, to the other QEMU.
   qemu::Teller teller_;
   ManagedVm vm_;
@@ -127,11 +123,7 @@ bool Proxy::take_turn() {
   wait_for(fds, deadline);
   is_called_ = !libvirt_ && fds[0].revents != 0;
   qemu_.flush();
-  // libvirt makes no connection for a parallel move, so any is QEMU's.
-  if (fds[1].revents != 0 && dialogue_.is_parallel()) {
-    dialogue_.handle_stream();
-    port_.reset();
-  } else if (fds[1].revents != 0 && (connection_ = port_->advance())) {
+  if (fds[1].revents != 0 && (connection_ = port_->advance())) {
     port_.reset();
     dialogue_.handle_stream();
   }
@@ -189,16 +181,6 @@ Result<> Proxy::await_vm(const std::optional<std::string>& address) {
 void Proxy::give_stream_to_qemu(std::string_view line) {
   vm_.stop_waiting();
   qemu_.send(line, std::move(connection_));
-}
-
-void Proxy::keep_listener() {
-  vm_.stop_waiting();
-  kept_port_ = std::exchange(port_, {});
-}
-
-Result<> Proxy::give_listener_to_qemu(uint16_t qemus_port) {
-  std::optional<MigrationPort> port = std::exchange(kept_port_, {});
-  return port ? port->replace_listener(qemus_port) : Result<>();
 }
 
 void Proxy::finish() {

@@ -63,12 +63,11 @@ class TestDomain : private Domain {
   // How the world answers.
   Json qemus_reply = success();
   std::optional<std::string> peer = "10.0.0.2";
-  vmm::Verdict verdict{vmm::Verdict::Way::kPageferry};
+  Result<> definition;
   bool is_permitted = false;
   Result<> movable;
   Result<> agent;
   Result<> disks;
-  bool has_nova = false;
   bool pause_has_begun = false;
 
   // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
@@ -123,9 +122,9 @@ class TestDomain : private Domain {
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
   std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
-  vmm::Verdict judge() override { return verdict; }
+  Result<> check_definition() override { return definition; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
-  Result<uint64_t> prepare_to_leave() override {
+  Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
     return ++progress.request;
@@ -134,7 +133,6 @@ class TestDomain : private Domain {
     may_pause = pause_has_begun;
     return !pause_has_begun;
   }
-  bool is_novas() override { return has_nova; }
   bool is_placeholder(const std::string& uri) override { return uri == "fd:placeholder"; }
   Result<> await_vm(const std::optional<std::string>& /*address*/) override {
     is_prepared = movable.has_value();
@@ -149,8 +147,6 @@ class TestDomain : private Domain {
     return disks;
   }
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
-  void keep_listener() override {}
-  Result<> give_listener_to_qemu(uint16_t /*qemus_port*/) override { return {}; }
   void adopt_vm() override { is_adopted = true; }
   bool follow_memory() override { return true; }
   void finish() override { is_prepared = may_pause = false; }

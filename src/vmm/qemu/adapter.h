@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <future>
 #include <mutex>
@@ -9,7 +8,6 @@
 #include "vmm/qemu/machine.h"
 #include "vmm/qemu/run_fence.h"
 #include "vmm/qemu/safety.h"
-#include "vmm/qemu/teller.h"
 
 // Joins libpageferry's callbacks to the QEMU that this process is.
 namespace pageferry::qemu {
@@ -34,11 +32,10 @@ struct Adapter {
   Machine machine;
   RunFence& fence;
   Manager* manager = nullptr;
-  std::atomic<bool> arriving = false;
+  bool arriving = false;
   Synchronized<pageferry_vm*> vm;  // For QEMU's own threads. Null unless it is attached.
   std::mutex starting;             // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
-  Result<> attached;  // Why it is not, if the latest try has failed. It goes with the machine.
   std::string description;
   std::string why_no_fence;
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
@@ -51,10 +48,5 @@ Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>&
 Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,
                              uint64_t ticket = 0);
 void detach(Adapter& adapter);
-
-// How the VM can leave now. The machine has to be open, and nobody else may be using it.
-vmm::Verdict judge(Adapter& adapter);
-// Has the agent told of that whenever it may have changed, until QEMU exits.
-void keep_telling_verdict(Adapter& adapter, Teller& teller);
 
 }  // namespace pageferry::qemu

@@ -9,13 +9,6 @@ namespace pageferry::qemu {
 // One of QEMU's objects, such as a device.
 struct Object;
 
-// QEMU's DeviceListener, with room to spare.
-struct DeviceListener {
-  void (*realize)(DeviceListener* self, Object* device) = nullptr;
-  void* rest[16] = {};
-  void* context = nullptr;
-};
-
 // What is known of how QEMU's devices write guest memory. One that writes through a pointer of its
 // own has to mark the dirty log itself, and some do not. So the log is believed only in a machine
 // whose devices are all on a list. Each method needs a BigLock.

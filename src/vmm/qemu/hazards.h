@@ -1,6 +1,5 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,10 +16,6 @@ Result<> check_type(std::string_view type);
 
 // Checks the driver of a block node.
 Result<> check_block_driver(std::string_view driver);
-
-// Why QEMU itself would refuse any migration, by its answer to `query-migrate`. Empty if it would
-// not.
-std::string blockers_in(const nlohmann::json& report);
 
 // Checks a command line, program first. This catches the usual spellings before QEMU has opened
 // anything. The adapter has the last word, since it asks QEMU what was really built.

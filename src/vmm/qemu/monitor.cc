@@ -10,7 +10,6 @@
 #include <deque>
 
 #include "base/mutex.h"
-#include "vmm/qemu/exports.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -32,7 +31,6 @@ class Monitor::Inbox {
   int fd() const { return socket_.get(); }
   bool has_seen_a_job_or_an_unplug() const { return has_seen_a_job_ || has_seen_an_unplug_; }
   bool has_seen_an_unplug() const { return has_seen_an_unplug_; }
-  Changes& changes() { return changes_; }
 
   void read_until_closed() {
     Result<> read;
@@ -46,11 +44,7 @@ class Monitor::Inbox {
   // The greeting is the first.
   Result<Json> take_answer() {
     ScopedLock lock(mutex_);
-    auto is_over = [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; };
-    // As it exits, QEMU 7.2 can sleep for ever on a command that only needs its loop to turn.
-    while (!changed_.wait_for(lock, kLongestSilence, is_over)) {
-      if (wake_main_loop_ != nullptr) wake_main_loop_();
-    }
+    changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; });
     if (answers_.empty()) return std::unexpected(open_.error());
     Json answer = std::move(answers_.front());
     answers_.pop_front();
@@ -88,8 +82,6 @@ class Monitor::Inbox {
   Result<> handle_line(std::string_view line) {
     if (line.contains(R"("event": "BLOCK_JOB_)")) has_seen_a_job_ = true;
     if (line.contains(R"("event": "DEVICE_DELETED")")) has_seen_an_unplug_ = true;
-    if (line.contains(R"("event": "DEVICE_DELETED")") || line.contains(R"("event": "JOB_)"))
-      changes_.note();
     // A guest decides how fast events come, so those of no use are not even parsed.
     if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
     Json message = Json::parse(line, nullptr, false);
@@ -105,11 +97,9 @@ class Monitor::Inbox {
   }
 
   const Fd socket_;
-  void (*const wake_main_loop_)() = exported<void()>("qemu_notify_event");
   std::string unread_;
   std::atomic<bool> has_seen_a_job_ = false;
   std::atomic<bool> has_seen_an_unplug_ = false;
-  Changes changes_;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   Result<> open_ PF_GUARDED_BY(mutex_);
@@ -128,8 +118,6 @@ Result<Monitor> Monitor::open(Fd socket) {
 bool Monitor::has_seen_a_job_or_an_unplug() const { return inbox_->has_seen_a_job_or_an_unplug(); }
 
 bool Monitor::has_seen_an_unplug() const { return inbox_->has_seen_an_unplug(); }
-
-Changes& Monitor::changes() { return inbox_->changes(); }
 
 void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
 

@@ -54,11 +54,6 @@ void Teller::tell(const std::function<void(vmm::Facts&)>& change) {
   });
 }
 
-void Teller::tell(vmm::Verdict verdict) {
-  verdict.why.resize(std::min(verdict.why.size(), vmm::Facts::kMostTextBytes));
-  tell([&](vmm::Facts& facts) { facts.verdict = verdict; });
-}
-
 // An agent that has missed a change must not go by the facts before it, so it loses the connection.
 void Teller::send() {
   if (!socket_) return;

@@ -22,7 +22,6 @@ class Teller {
   void begin();
   // The agent can read the new facts by the time that this returns.
   void tell(const std::function<void(vmm::Facts&)>& change);
-  void tell(vmm::Verdict verdict);
 
  private:
   void stay_connected();

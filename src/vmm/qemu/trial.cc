@@ -8,7 +8,6 @@
 #include "vmm/qemu/launch.h"
 #include "vmm/qemu/machine.h"
 #include "vmm/qemu/safety.h"
-#include "vmm/qemu/trial_run.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -17,17 +16,14 @@ namespace {
 Result<TrialResult> try_machine(Fd socket, Gate& gate) {
   Monitor monitor = PF_TRY(Monitor::open(std::move(socket)));
   std::string version = PF_TRY(version_of(monitor)).name();
-  auto* machine = new Machine(std::move(monitor), gate, /*managed=*/false, LogTrust());
+  auto* machine = new Machine(std::move(monitor), gate, /*managed=*/false);
   PF_TRY(machine->open());
   PF_TRY(machine->traits());
-  Result<> logs = machine->dirty_log().start();
-  if (logs) logs = machine->dirty_log().test_layout();
   PF_TRY(machine->resume());
+  Result<> logs = machine->dirty_log().start();
   PF_TRY(machine->pause());
-  Result<> trusted = logs ? check_version_is_known() : logs;
-  say(trusted ? "QEMU " + version : trusted.error().message);
-  if (trusted) return TrialResult::kMoves;
-  return logs ? TrialResult::kMovesIfVerified : TrialResult::kMovesWithoutLog;
+  say(logs ? "QEMU " + version : logs.error().message);
+  return logs ? TrialResult::kMoves : TrialResult::kMovesWithoutLog;
 }
 
 [[noreturn]] void end_with(const Result<TrialResult>& result) {

@@ -1,1 +1,0 @@
-"""A real OpenStack with two compute hosts, which follow docs/openstack.md."""
