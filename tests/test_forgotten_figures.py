@@ -97,6 +97,8 @@ def test_a_source_that_has_lost_its_count_of_passes_gets_it_from_the_destination
         file.write_bytes(old)
         shutil.rmtree(f"{a.config['local.vmm_socket']}.shown")
         a.start()
+        # The outcome shows a moment before the record that has the figures.
+        wait_until(lambda: "no record of the end" in a.status(move.id).reason, "it to have asked")
         ended = a.wait(move.id)
     assert (ended.outcome, ended.passes, ended.progress_is_unknown) == ("completed", 1, False)
 
