@@ -140,6 +140,9 @@ def draw_storm_episode(seed: int) -> Episode:
         plan.trips[0].passes = passes
         # With the source's VMM dead, a kill of its agent would destroy the host.
         plan.faults = [f for f in plan.faults if f.do not in ("kill_vmm", "destroy")]
+        # A VMM is held only until it is killed.
+        if (tripwires := plan.trips[0].tripwires["destination"]).get("loaded") == "hold":
+            tripwires["loaded"] = "none"
         cut = {"channel": rng.choice(CHANNELS), "for_ms": rng.choice((0, 20, 100))}
         kill = {"sides": rng.sample(SIDES, rng.choice((1, 1, 2))), "disk": rng.choice(DISKS)}
         harms = [(rng.choice(("reset", "blackhole")), cut), ("kill", kill | {"for_ms": 20})]
