@@ -1,0 +1,30 @@
+"""Tests of the bugs in docs/known-issues.md, which are expected to fail at one assertion.
+
+    @known_issue("a cordoned host takes VMs")
+    def test_a_cordoned_host_takes_no_vm(fleet):
+        ...
+        with the_known_issue():
+            assert refused
+
+Any other failure fails the test, and so does a pass.
+"""
+
+import contextlib
+
+import pytest
+
+
+class KnownIssue(AssertionError):
+    pass
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(reason=reason, raises=KnownIssue, strict=True)
+
+
+@contextlib.contextmanager
+def the_known_issue():
+    try:
+        yield
+    except AssertionError as error:
+        raise KnownIssue(*error.args) from error
