@@ -1,0 +1,219 @@
+#include "vmm/qemu/block_layer.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <span>
+#include <system_error>
+#include <thread>
+
+#include "base/units.h"
+#include "os/wait.h"
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu::block_layer {
+namespace {
+
+// QEMU's types, or as much of their starts as we read.
+struct BlockBackend;
+struct BlockDriverState;
+
+struct BdrvChild {
+  BlockDriverState* node;
+};
+
+struct BlockDeviceInfo {
+  const char* file;
+};
+
+// Flags of a node.
+constexpr int kWritable = 0x2;
+constexpr int kNoFlush = 0x200;
+constexpr int kInactive = 0x800;
+
+constexpr std::string_view kFiltersOfJobs[] = {"commit_top", "copy-before-write", "copy-on-read",
+                                               "mirror_top"};
+
+// A client learns of a reset connection by a request that fails, and only then connects again.
+constexpr Duration kPatienceForStorage = 500ms;
+constexpr Duration kBetweenReads = 2ms;
+
+struct Functions {
+  Linker link;
+  BlockDriverState* (*next_node)(BlockDriverState*) = link("bdrv_next_all_states");
+  const char* (*driver_name)(BlockDriverState*) = link("bdrv_get_format_name");
+  const char* (*node_name)(BlockDriverState*) = link("bdrv_get_node_name");
+  int (*flags)(BlockDriverState*) = link("bdrv_get_flags");
+  void* (*find_driver)(const char* name) = link("bdrv_find_format");
+  BdrvChild* (*primary_child)(BlockDriverState*) = link("bdrv_primary_child");
+  BdrvChild* (*filtered_child)(BlockDriverState*) = link("bdrv_filter_child");
+  BdrvChild* (*backing_child)(BlockDriverState*) = link("bdrv_cow_child");
+  bool (*is_scsi_generic)(BlockDriverState*) = link("bdrv_is_sg");
+  BlockDeviceInfo* (*info)(BlockBackend*, BlockDriverState*, bool flat,
+                           QemuError**) = link("bdrv_block_device_info");
+  void (*free_info)(BlockDeviceInfo*) = link("qapi_free_BlockDeviceInfo");
+  void* (*context)(BlockDriverState*) = link("bdrv_get_aio_context");
+  int (*read)(BdrvChild*, int64_t offset, int64_t bytes, void* into,
+              int flags) = link("bdrv_pread");
+  void (*activate_all)(QemuError**) = link("bdrv_activate_all");
+
+  BlockBackend* (*next_backend)(BlockBackend*) = link("blk_all_next");
+  BdrvChild* (*root)(BlockBackend*) = link("blk_root");
+  void* (*device)(BlockBackend*) = link("blk_get_attached_dev");
+
+  const char* (*error_text)(const QemuError*) = link("error_get_pretty");
+  void (*free_error)(QemuError*) = link("error_free");
+
+  // These went with QEMU 9.0.
+  void (*acquire)(void* context) = exported<void(void*)>("aio_context_acquire");
+  void (*release)(void* context) = exported<void(void*)>("aio_context_release");
+  // This came with 7.1, before which `read` took other arguments.
+  bool can_read = exported("bdrv_co_pwrite_sync") != nullptr;
+};
+
+const Functions& qemu() {
+  static const Functions functions;
+  return functions;
+}
+
+template <typename T>
+std::vector<T*> all(T* (*next)(T*)) {
+  std::vector<T*> found;
+  for (T* one = next(nullptr); one != nullptr; one = next(one)) found.push_back(one);
+  return found;
+}
+
+std::string_view driver_of(BlockDriverState* node) {
+  const char* name = qemu().driver_name(node);
+  return name != nullptr ? name : "";
+}
+
+bool is_inactive(BlockDriverState* node) { return (qemu().flags(node) & kInactive) != 0; }
+
+// The node that has this one's bytes, such as a file or a connection.
+BlockDriverState* storage_of(BlockDriverState* node) {
+  while (BdrvChild* child = qemu().primary_child(node)) node = child->node;
+  return node;
+}
+
+// A drive's images, the top one first, without the filters between them.
+std::vector<BdrvChild*> chain_of(BlockBackend* backend) {
+  std::vector<BdrvChild*> images;
+  for (BdrvChild* at = qemu().root(backend); at != nullptr; at = qemu().backing_child(at->node)) {
+    while (BdrvChild* filtered = qemu().filtered_child(at->node)) at = filtered;
+    images.push_back(at);
+  }
+  return images;
+}
+
+std::string file_of(BlockDriverState* node) {
+  node = storage_of(node);
+  // With nothing below it, QEMU would crash as it looks for the name.
+  if (std::ranges::count(kFiltersOfJobs, driver_of(node)) != 0) return qemu().node_name(node);
+  std::unique_ptr<BlockDeviceInfo, decltype(Functions::free_info)> info(
+      qemu().info(nullptr, node, /*flat=*/true, nullptr), qemu().free_info);
+  return info ? info->file : qemu().node_name(node);
+}
+
+// -1 if it is neither a file nor a device. No function tells this. A node starts with some flags,
+// its driver, which is looked for here, and that driver's state, which starts with the descriptor.
+int descriptor_of(BlockDriverState* node) {
+  node = storage_of(node);
+  if (driver_of(node) != "file" && driver_of(node) != "host_device") return -1;
+  std::span words(reinterpret_cast<void**>(node), 4);
+  auto driver = std::ranges::find(words, qemu().find_driver(qemu().driver_name(node)));
+  return words.end() - driver >= 2 ? *static_cast<int*>(driver[1]) : -1;
+}
+
+// Returns 0 or an errno.
+int read_start(BdrvChild* storage) {
+  // The host's cache would answer for storage that has gone.
+  if (int fd = descriptor_of(storage->node); fd >= 0)
+    ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED);
+  std::array<char, 512> sector;
+  void* context = qemu().context(storage->node);
+  if (qemu().acquire != nullptr) qemu().acquire(context);
+  int status = qemu().read(storage, 0, sector.size(), sector.data(), 0);
+  if (qemu().release != nullptr) qemu().release(context);
+  return std::max(-status, 0);
+}
+
+// It reads below the format, whose tables are out of date while it is inactive.
+Result<> check_storage(BdrvChild* child, std::initializer_list<int> harmless = {}) {
+  if (child == nullptr || !qemu().can_read) return {};
+  while (BdrvChild* lower = qemu().primary_child(child->node)) child = lower;
+  for (Instant deadline = now() + kPatienceForStorage;;) {
+    int error = read_start(child);
+    if (error == 0 || std::ranges::count(harmless, error) != 0) return {};
+    if (now() >= deadline) {
+      return fail("QEMU cannot read the disk {}: {}. Mend this host's way to its storage",
+                  file_of(child->node), std::generic_category().message(error));
+    }
+    std::this_thread::sleep_for(kBetweenReads);
+  }
+}
+
+}  // namespace
+
+Result<> check_exports() { return qemu().link.check(); }
+
+std::vector<Node> nodes() {
+  std::vector<Node> found;
+  for (BlockDriverState* node : all(qemu().next_node)) {
+    found.push_back({.driver = std::string(driver_of(node)),
+                     .file = file_of(node),
+                     .skips_flushes = (~qemu().flags(node) & (kWritable | kNoFlush)) == 0});
+  }
+  return found;
+}
+
+Result<> check_readable() {
+  for (BlockBackend* backend : all(qemu().next_backend)) {
+    if (qemu().device(backend) == nullptr) continue;
+    for (BdrvChild* image : chain_of(backend)) {
+      if (qemu().is_scsi_generic(storage_of(image->node))) continue;
+      // A host's drive may be empty, and another node of the guest's cluster may reserve a disk.
+      PF_TRY(check_storage(image, {ENOMEDIUM, EBADE}));
+    }
+  }
+  return {};
+}
+
+Result<> check_can_activate() {
+  if (!check_exports()) return {};  // Then no move has let go of the disks.
+  std::vector<BlockDriverState*> nodes = all(qemu().next_node);
+  if (std::ranges::none_of(nodes, is_inactive)) return {};
+  for (BlockDriverState* node : nodes) {
+    if (!driver_of(node).empty()) continue;
+    return fail(
+        "QEMU has given up the disk {} after an error, and cannot open it again. What the guest "
+        "has written is on its disks. End this QEMU, and boot the VM",
+        file_of(node));
+  }
+  for (BlockDriverState* node : nodes) {
+    bool is_read_anew = driver_of(node) == "qcow2" || driver_of(node) == "qed";
+    if (is_read_anew && is_inactive(node)) PF_TRY(check_storage(qemu().primary_child(node)));
+  }
+  return {};
+}
+
+Result<> activate() {
+  PF_TRY(check_exports());
+  PF_TRY(check_can_activate());
+  QemuError* error = nullptr;
+  qemu().activate_all(&error);
+  if (error != nullptr) {
+    std::unique_ptr<QemuError, decltype(Functions::free_error)> owner(error, qemu().free_error);
+    return fail("QEMU could not take the VM's disks: {}", qemu().error_text(error));
+  }
+  for (BlockBackend* backend : all(qemu().next_backend)) {
+    BdrvChild* root = qemu().root(backend);
+    if (root != nullptr && is_inactive(root->node))
+      return fail("QEMU has not taken the disk {}, and gives no reason", file_of(root->node));
+  }
+  return {};
+}
+
+}  // namespace pageferry::qemu::block_layer
