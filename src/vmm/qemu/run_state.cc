@@ -1,8 +1,7 @@
 #include "vmm/qemu/run_state.h"
 
-#include <memory>
-
 #include "os/wait.h"
+#include "vmm/qemu/block_layer.h"
 
 namespace pageferry::qemu {
 
@@ -50,11 +49,7 @@ Result<> RunState::settle_paused() {
     set_(number_of("finish-migrate"));  // QEMU allows no direct step.
     set_(number_of("paused"));
   }
-  QemuError* error = nullptr;
-  activate_disks_(&error);
-  if (error == nullptr) return {};
-  std::unique_ptr<QemuError, decltype(free_)> owner(error, free_);
-  return fail("QEMU could not take the VM's disks: {}", describe_(error));
+  return block_layer::activate();
 }
 
 }  // namespace pageferry::qemu

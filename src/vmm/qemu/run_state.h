@@ -44,9 +44,6 @@ class RunState {
   void* (*on_change_)(void (*)(void* context, bool running, int state),
                       void* context) = link_("qemu_add_vm_change_state_handler");
   void (*on_shutdown_request_)(Notifier*) = link_("qemu_register_shutdown_notifier");
-  void (*activate_disks_)(QemuError** error) = link_("bdrv_activate_all");
-  const char* (*describe_)(const QemuError* error) = link_("error_get_pretty");
-  void (*free_)(QemuError* error) = link_("error_free");
 
   const Exports& qemu_;
   std::function<void()> on_start_;
