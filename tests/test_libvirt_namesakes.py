@@ -96,6 +96,35 @@ def test_if_it_had_the_same_uuid_no_operators_word_runs_the_old_copy(rig):
     assert now.outcome == "lost" and "started afresh" in now.reason
 
 
+def hide_processes_from(agent):
+    hide = "mount -t proc -o hidepid=noaccess,gid=4242 proc /proc"
+    drop = 'exec setpriv --bounding-set=-sys_ptrace --inh-caps=-sys_ptrace "$@"'
+    agent.stop()
+    agent.agent_wrapper = ["unshare", "--mount", "sh", "-c", f"{hide} && {drop}", "sh"]
+    agent.start()
+
+
+def test_a_domain_that_the_agent_cannot_look_at_does_not_pass_for_another(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    hide_processes_from(alpha.agent)
+    domain = booted(cloud)
+
+    def restore():
+        wait_until(lambda: "db1" not in alpha.virsh("list", "--all"), "the domain to go")
+        alpha.virsh("restore", saved)
+        wait_until(lambda: alpha.agent.vms()["db1"].presence_id, "QEMU to attach")
+
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    restore()
+    held_at_the_offer(domain, alpha, beta)
+    kill_both(alpha, beta)
+    await_the_question(alpha)
+    kept = alpha.agent.status("db1").id
+    restore()
+    said = alpha.agent.cli("retry", kept, "--not-started-elsewhere")
+    assert said.returncode == 5 and "is stale" in said.stderr, said
+
+
 def test_its_xml_outlasts_another_domain_of_its_name(rig):
     (alpha,) = hooked(cloud := Cloud(rig), "alpha")
     alpha.virsh("create", LoadedDomain(cloud).xml())

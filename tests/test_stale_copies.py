@@ -106,6 +106,29 @@ def test_a_later_move_from_a_third_host_shows_that_it_runs_there(rig, a, b, late
         assert_is_stale(b, TAKE_OVER, move)
 
 
+def test_a_second_attempt_is_checked_though_it_is_shown_in_postcopy(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill(move.reach("given-up").leaving, a)
+        stall(move.arriving)
+        move.relay.let_hear(destination=Stage.LOST)
+        b.wait(move.id, lambda now: now.phase == "postcopy")
+        move.cut_off()
+        kill(move.arriving, b)
+        move.go_on()
+        await_the_question(move)
+
+        move.relay.let_hear(source=Stage.COPYING)
+        second = move.vm.expect(b)
+        a.retry(move.id)
+        second.wait("loaded")
+        power_off(a)
+        assert b.status(move.id).phase == "postcopy"
+
+        (fresh := rig.vm(SMALL, name=move.vm.name)).boot(c := rig.host("c"))
+        send(fresh, c, b)
+        assert_is_stale(b, TAKE_OVER, move)
+
+
 @pytest.mark.parametrize("copy", ["destination", "source"])
 def test_the_proof_does_not_go_with_the_disk(rig, a, b, copy):
     here, other, order = (b, a, TAKE_OVER) if copy == "destination" else (a, b, TAKE_BACK)

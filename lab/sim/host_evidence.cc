@@ -99,15 +99,15 @@ Result<> Host::check_is_not_stale(Migration& migration) const {
   const Move copy = move_of(migration);
   ownership::Evidence evidence = evidence_on(migration.guest());
   if (copy.role == Role::kSource) return check_may_revive(copy, evidence, {});
-  if (!is_loaded(copy)) return {};
   auto last = stores_.last_attempts.find(copy.id);
   return check_may_take_over(
-      copy, {.saved = evidence.saved,
-             .boot_is_noted = evidence.boot_is_noted,
-             .last_attempt =
-                 last != stores_.last_attempts.end() ? std::optional(last->second) : std::nullopt,
-             .vmms = evidence.vmms,
-             .listed = evidence.under_way});
+      copy, migration.record().stage,
+      {.saved = evidence.saved,
+       .boot_is_noted = evidence.boot_is_noted,
+       .last_attempt =
+           last != stores_.last_attempts.end() ? std::optional(last->second) : std::nullopt,
+       .vmms = evidence.vmms,
+       .listed = evidence.under_way});
 }
 
 Result<> Host::check_has_no_vm(const Guest& guest) {

@@ -79,7 +79,7 @@ Namesake Authenticator::namesake_of(const std::string& vm, const Record& migrati
   if (was_booted_again(migration)) return Namesake::kSame;
   Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vm, only_booted);
   auto is_same = [&](const Uuid& uuid) { return draw_ticket(uuid, migration) == migration.ticket; };
-  if (!uuids) return Namesake::kOther;
+  if (!uuids) return Namesake::kUnknown;
   if (uuids->empty()) return Namesake::kNone;
   return std::ranges::any_of(*uuids, is_same) ? Namesake::kSame : Namesake::kOther;
 }

@@ -27,8 +27,7 @@ class Authenticator {
   Result<Ticket> ticket_of(const VmmSession& vmm, const Record& migration) const;
 
   // What libvirt runs here under that name, by the UUID on its command line. It does not wait.
-  // If it cannot tell, that is kOther, which leaves it to an operator. It is kSame too if
-  // was_booted_again().
+  // It is kSame too if was_booted_again().
   Namesake namesake_of(const std::string& vm, const Record& migration, bool only_booted) const;
 
   // Whether the migration's notice has the note of a boot with its own ticket or UUID.

@@ -37,10 +37,11 @@ Result<v1::Migration> Orders::order(std::string_view id_or_vm, Command command) 
     stores_.stop_awaiting_source(known.id(), LastWord::kAbandoned);
     return listing_.status(known.id());
   }
-  if (command == Command::kTakeOver || command == Command::kTakeBack || command == Command::kRetry)
+  if (command == Command::kTakeBack || command == Command::kRetry)
     PF_TRY(check_is_not_stale(known));
   for (const auto& migration : stores_.current_attempts()) {
     if (to_string(migration->record().id) != known.id()) continue;
+    if (command == Command::kTakeOver) PF_TRY(check_may_take_over(*migration));
     PF_TRY(command == Command::kCancel       ? migration->driver().cancel(kCancelWait)
            : command == Command::kSwitchOver ? migration->driver().switch_over()
            : command == Command::kAbandon    ? migration->driver().abandon()
@@ -154,14 +155,16 @@ Result<std::shared_ptr<Outgoing>> Orders::find_outgoing(const v1::Migration& kno
 
 Result<> Orders::check_is_not_stale(const v1::Migration& known) {
   const ownership::Move copy = to_move(known);
-  if (copy.role == Role::kSource) {
-    ownership::Evidence evidence = stores_.evidence_on(copy);
-    return check_may_revive(copy, evidence, stores_.managers_evidence_on(copy));
-  }
-  if (!is_loaded(copy)) return {};
+  if (copy.role != Role::kSource) return {};
+  ownership::Evidence evidence = stores_.evidence_on(copy);
+  return check_may_revive(copy, evidence, stores_.managers_evidence_on(copy));
+}
+
+Result<> Orders::check_may_take_over(Migration& attempt) {
+  const v1::Migration known = attempt.status();
   ownership::TakeOverEvidence evidence = stores_.evidence_for_take_over(known);
-  evidence.listed = moves_of(copy.vm, listing_.migrations());
-  return check_may_take_over(copy, evidence);
+  evidence.listed = moves_of(known.vm(), listing_.migrations());
+  return ownership::check_may_take_over(to_move(known), attempt.record().stage, evidence);
 }
 
 Result<v1::Migration> Orders::await_last_word(v1::Migration known) {

@@ -27,6 +27,7 @@ class Orders {
   Result<v1::Migration> retry_elsewhere(const v1::RetryRequest& request);
   Result<std::shared_ptr<Outgoing>> find_outgoing(const v1::Migration& known);
   Result<> check_is_not_stale(const v1::Migration& known);
+  Result<> check_may_take_over(Migration& attempt);
   Result<v1::Migration> await_last_word(v1::Migration known);
   Result<v1::Migration> cancel_late(const v1::Migration& ended);
   Result<v1::Migration> resume_again(v1::Migration ended);

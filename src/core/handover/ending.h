@@ -17,8 +17,12 @@ namespace pageferry {
 using HasExited = std::function<bool()>;
 
 // What the VM's manager runs on this host under the VM's name. One that it calls another VM may be
-// just that, or the same one made anew on the same disks.
-enum class Namesake : uint8_t { kNone, kOther, kSame };
+// just that, or the same one made anew on the same disks. kUnknown is for a look that has failed.
+enum class Namesake : uint8_t { kNone, kOther, kSame, kUnknown };
+// Such a one ends no copy, and holds a handover up until an operator has decided.
+constexpr bool leaves_doubt(Namesake seen) {
+  return seen == Namesake::kOther || seen == Namesake::kUnknown;
+}
 // `only_booted` leaves out a VMM that was started to load a VM, which it may never get.
 using FindNamesake = std::function<Namesake(bool only_booted)>;
 

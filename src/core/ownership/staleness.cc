@@ -62,11 +62,9 @@ Result<> check_may_revive(const Move& copy, const Evidence& evidence, ManagersEv
   return {};
 }
 
-bool is_loaded(const Move& copy) {
-  return copy.role == Role::kDestination && copy.phase == Phase::kHandover;
-}
-
-Result<> check_may_take_over(const Move& copy, const TakeOverEvidence& evidence) {
+Result<> check_may_take_over(const Move& copy, Stage stage, const TakeOverEvidence& evidence) {
+  // The handover refuses those, and no stage goes back.
+  if (copy.role != Role::kDestination || stage >= Stage::kHandedOver) return {};
   if (PF_BUG(take_over_after_a_boot)) return {};
   const std::optional<Move>& saved = evidence.saved;
   if ((saved && saved->vm_started_since_pause) || evidence.boot_is_noted)

@@ -14,9 +14,9 @@ bool has_run_since(const Move& copy, const Evidence& evidence);
 
 // For an operator's retry or take-back at the source.
 Result<> check_may_revive(const Move& copy, const Evidence& evidence, ManagersEvidence manager);
-// For a take-over. Only a copy that is_loaded() needs the check.
-bool is_loaded(const Move& copy);
-Result<> check_may_take_over(const Move& copy, const TakeOverEvidence& evidence);
+// For a take-over. `stage` is the ledger's, since a later attempt is shown in an earlier one's
+// phase.
+Result<> check_may_take_over(const Move& copy, Stage stage, const TakeOverEvidence& evidence);
 
 // The migration among `moves` that has left the VM paused in that VMM, or null.
 const Move* find_left_paused(VmmId vmm, std::span<const Move> moves);

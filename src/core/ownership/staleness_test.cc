@@ -68,21 +68,30 @@ TEST(Staleness, AManagerKnowsBetterThanAName) {
 
 TEST(Staleness, NoCopyIsTakenOverAfterABootOrALaterMove) {
   const Move copy = paused(kDestination);
-  EXPECT_TRUE(check_may_take_over(copy, {.saved = copy, .vmms = {{kOwnVmm}}, .listed = {copy}}));
-  EXPECT_FALSE(check_may_take_over(copy, {.saved = booted(copy)}));
-  EXPECT_FALSE(check_may_take_over(copy, {.boot_is_noted = true}));
-  EXPECT_FALSE(check_may_take_over(copy, {.vmms = {{kOtherVmm, State::kLeaving}}}));
-  EXPECT_FALSE(check_may_take_over(copy, {.listed = {later(kDestination)}}));
+  EXPECT_TRUE(check_may_take_over(copy, Stage::kPaused,
+                                  {.saved = copy, .vmms = {{kOwnVmm}}, .listed = {copy}}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.saved = booted(copy)}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.boot_is_noted = true}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.vmms = {{kOtherVmm, State::kLeaving}}}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.listed = {later(kDestination)}}));
+}
+
+TEST(Staleness, WhateverPhaseItIsShownIn) {
+  Move copy = paused(kDestination);
+  copy.phase = Phase::kPostcopy;
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.boot_is_noted = true}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kCopying, {.boot_is_noted = true}));
 }
 
 TEST(Staleness, NorAfterAnotherAttemptThatIsNotKnownToHaveFailed) {
   Move copy = paused(kDestination);
   const Move open = paused(kDestination, kSecond);
-  EXPECT_FALSE(check_may_take_over(copy, {.saved = open}));
-  EXPECT_FALSE(check_may_take_over(copy, {.saved = copy, .last_attempt = kSecond}));
-  EXPECT_TRUE(check_may_take_over(copy, {.saved = kept(kSecond), .last_attempt = kSecond}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.saved = open}));
+  EXPECT_FALSE(check_may_take_over(copy, Stage::kPaused, {.saved = copy, .last_attempt = kSecond}));
+  EXPECT_TRUE(
+      check_may_take_over(copy, Stage::kPaused, {.saved = kept(kSecond), .last_attempt = kSecond}));
   copy.followed = kSecond;
-  EXPECT_TRUE(check_may_take_over(copy, {.saved = open, .last_attempt = kFirst}));
+  EXPECT_TRUE(check_may_take_over(copy, Stage::kPaused, {.saved = open, .last_attempt = kFirst}));
 }
 
 TEST(Staleness, AVmThatWasLeftPausedIsResumedOnlyInItsOwnVmmAndBeforeAnyLaterMove) {
