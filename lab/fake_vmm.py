@@ -50,8 +50,8 @@ def connect(host):
 class FakeVmm:
     """It leaves its mapping to the test, and says yes to each command until it `hangs_at` one.
 
-    Each entry in `truncates` cuts short one reply to that command. Like an older library, it
-    refuses to time its callbacks, describe its machine or tell of a fence.
+    Each entry in `truncates` cuts short one reply to that command. It refuses to time its
+    callbacks or tell of a fence, and describes its machine only if it has `traits`.
     """
 
     def __init__(
@@ -64,12 +64,14 @@ class FakeVmm:
         file=None,
         truncates=(),
         ticket=0,
+        traits=None,
     ):
         self.name, self.incoming, self.size = name, incoming, len(content)
         self.memory = file or memfd(content)
         self.state, self.ledger = memfd(state, sealed=True), None
         self.commands, self.hangs_at, self.loaded = [], hangs_at, None
         self.truncates = list(truncates)
+        self.traits = traits and memfd(traits.encode(), sealed=True)
         # With a ticket it has a manager, and keeps the latest (request, phase, reason).
         self.ticket, self.progress = ticket, None
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
@@ -115,6 +117,9 @@ class FakeVmm:
                 if command == PROGRESS:
                     request, phase = struct.unpack_from("=QB", packet, 8)
                     self.progress = request, phase, packet[92:].decode()
+                    continue
+                if command == DESCRIBE and self.traits:
+                    self._send(message(REPLY, bytes([False, True])), [self.traits])
                     continue
                 if command in (TIME_CALLBACKS, DESCRIBE, ASK_FENCE):
                     self.commands += [command] * (command == TIME_CALLBACKS)

@@ -150,14 +150,12 @@ def test_upgrades_keep_the_host_adopted(host):
     host.assert_qemu_works()
 
 
-@pytest.mark.parametrize("how", ["remove", "purge", "go back", "with a broken configuration"])
+@pytest.mark.parametrize("how", ["remove", "purge", "with a broken configuration"])
 def test_qemu_outlives_the_package(host, how):
     before = host.state()
     host.run("pageferry adopt")
     host.upgrade_qemu()
-    if how == "go back":
-        host.install_pageferry("0.1.0+1010")
-    elif how == "with a broken configuration":
+    if how == "with a broken configuration":
         host.write(AGENT_TOML, "[")
         host.write("/usr/bin/systemctl", "#!/bin/sh\nexit 1\n", 0o755)
         host.run("dpkg --purge pageferry-libvirt")

@@ -347,8 +347,7 @@ def test_a_vm_goes_through_hosts_and_vmms_of_the_last_release(rig, storage, prog
         vm.command[at] = guests[library]
         moved(vm, here, there)
         here = there
-        if here is not old_host:
-            assert ("too old" in why_no_fence(here, vm.name)) == (library == "released")
+        assert why_no_fence(here, vm.name) == ""
 
 
 def test_a_fence_is_listed(rig, storage, a):

@@ -4,6 +4,7 @@ import re
 
 import pytest
 import test_libvirt
+import wire
 from counting import KVM, Counting
 from libvirt import LoadedDomain, Move
 from qemu import Guest, Site, versions
@@ -169,32 +170,12 @@ def test_a_domain_stays_even_where_qemu_may_move_it(cloud):
     domain.audit()
 
 
-def test_a_poorer_qemu_refuses_the_state_if_an_agent_is_too_old_to_compare(rig, a, b, programs):
-    assert b.stop() == 0
-    b.agent = programs["released"] / "pageferry-agent"
-    b.start()
+def test_a_poorer_qemu_refuses_the_state_if_the_agents_have_compared_nothing(rig, a, b, relay):
+    def without_traits(frame):
+        return wire.encode(frame._replace(traits=b"") if isinstance(frame, wire.Hello) else frame)
+
+    relay.encode = without_traits
     leaving, arriving = pair(rig, a, b, QEMU, RICH, POOR)
-    a.migrate("db1", b)
+    a.migrate("db1", relay)
     assert a.wait("db1").outcome == "failed" and LACK in arriving.log.read_text()
     leaving.await_counting()
-
-
-@pytest.mark.parametrize("source_has_it", [True, False])
-def test_the_hosts_cpus_stand_in_for_a_released_adapter(rig, b, programs, kvm, source_has_it):
-    """KVM leaves 3DNow out on both hosts. Only the source's /proc/cpuinfo may pretend otherwise."""
-    a = with_cpu_flags(rig, "a", lambda flags: flags + ["3dnow"] * source_has_it)
-    a.start()
-    a.programs = programs["released"]
-    options = "-accel kvm -cpu qemu64,+3dnow".split()
-    leaving, arriving = pair(rig, a, b, QEMU, options, options)
-    if source_has_it:
-        assert_stays(a, b, leaving, "would lack 3dnow, which")
-    else:
-        assert_moves(a, b, arriving)
-
-
-@pytest.mark.xfail(reason="nothing tells what its vCPUs have", strict=True)
-def test_a_released_adapter_is_kept_from_any_poorer_cpu(rig, a, b, programs):
-    a.programs = programs["released"]
-    leaving, _ = pair(rig, a, b, QEMU, RICH, POOR)
-    assert_stays(a, b, leaving, LACK)

@@ -1,12 +1,13 @@
 """A paused copy does not run once its host has seen a later run of the VM. Each word is true."""
 
 import contextlib
+import os
 import shutil
 import signal
+from types import SimpleNamespace
 
 import pytest
 from relay import Relay, final_memory, nothing
-from released import taken_from
 from rig import RigError, wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
 from support import ENDLESS, assert_healthy, assert_runs_on
@@ -56,12 +57,14 @@ def send(vm, source, to):
     return there
 
 
-def run_a_twin(rig, programs, move, host):
-    """Beside the move's own VMM, and without an agent. Only the released library allows that."""
+def run_a_twin(rig, move, host):
+    """Beside the move's own VMM, and without an agent. The library refuses that, so this one is out
+    of its sight, and gets the note that libvirt's hook leaves for a domain."""
     with pytest.raises(RigError, match="still holds"):
         rig.vm(SMALL, name=move.vm.name).boot(host)
-    with taken_from(rig, programs["released"]):
-        twin = rig.vm(SMALL, name=move.vm.name).boot(host)
+    unseen = SimpleNamespace(name=host.name, vmm_socket=rig.directory / "unseen.sock", wrapper=[])
+    twin = rig.vm(SMALL, name=move.vm.name).boot(unseen)
+    os.symlink("-", f"{host.vmm_socket}.moves/{move.id}.booted")
     twin.process.kill()
     twin.process.wait()
 
@@ -143,12 +146,12 @@ def test_the_proof_does_not_go_with_the_disk(rig, a, b, copy):
 
 
 @pytest.mark.parametrize("then", ["a take-over", "the link returns"])
-def test_a_boot_at_the_destination_while_its_agent_is_away(rig, programs, a, b, then):
+def test_a_boot_at_the_destination_while_its_agent_is_away(rig, a, b, then):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
         kill(move.leaving, a)
         b.kill()
-        run_a_twin(rig, programs, move, b)
+        run_a_twin(rig, move, b)
         restart(b)
         if then == "a take-over":
             power_off(a)
@@ -182,9 +185,7 @@ def test_a_vm_that_was_booted_on_a_third_host_and_moved_here(rig, a, b, case):
 
 
 @pytest.mark.parametrize("since", ["moved here", "booted here", "booted there", "abandoned there"])
-def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(
-    rig, programs, a, b, since
-):
+def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(rig, a, b, since):
     with Staged(rig, a, b) as move:
         move.reach("given-up").cut_off()
         kill(move.arriving, b)
@@ -195,7 +196,7 @@ def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(
             send(fresh, c, a)
         elif since == "booted here":
             a.kill()
-            run_a_twin(rig, programs, move, a)
+            run_a_twin(rig, move, a)
             restart(a)
         else:
             if since == "abandoned there":
@@ -209,13 +210,11 @@ def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(
         assert move.leaving.ending() == "discarded" and not move.leaving.events("resumed")
 
 
-def test_if_that_was_another_vm_at_the_destination_an_operator_can_take_it_back(
-    rig, programs, a, b
-):
+def test_if_that_was_another_vm_at_the_destination_an_operator_can_take_it_back(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("given-up").cut_off()
         b.kill()
-        run_a_twin(rig, programs, move, b)
+        run_a_twin(rig, move, b)
         restart(b)
         move.go_on()
         now = a.wait(move.id, lambda now: now.outcome or "take-back if" in now.waiting_for)

@@ -112,11 +112,11 @@ def test_a_notice_is_void_once_the_copy_has_gone(rig, a, b):
         assert [link.name for link in a.directory.glob("*.moves/*")] == [move.id]
 
 
-def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, programs, a, b):
+def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, a, b):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
         a.kill()
-        run_a_twin(rig, programs, move, a)
+        run_a_twin(rig, move, a)
         restart(a)
         wait_until(lambda: not list(a.directory.glob("*.moves/*.booted")), "the note to go")
         kill(move.leaving, a)
@@ -125,13 +125,13 @@ def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, programs,
 
 
 @pytest.mark.parametrize("side", ["a", "b"])
-def test_nor_does_one_in_precopy_that_a_living_agent_has_missed(rig, programs, a, b, side):
+def test_nor_does_one_in_precopy_that_a_living_agent_has_missed(rig, a, b, side):
     host = a if side == "a" else b
     with Staged(rig, a, b) as move:
         move.reach("precopy")
         wait_until(lambda: list(host.directory.glob("*.moves/*")), "the notice")
         aside = host.vmm_socket.rename(host.directory / "aside")
-        run_a_twin(rig, programs, move, host)
+        run_a_twin(rig, move, host)
         aside.rename(host.vmm_socket)
         kill(move.reach("loaded").leaving, a)
         move.go_on()
@@ -233,7 +233,6 @@ def test_an_offer_whose_keeper_has_died_is_not_handed_over_after_an_unseen_boot(
 
 @pytest.mark.xfail(reason="such a boot leaves no trace", raises=AssertionError, strict=True)
 def test_nor_is_a_vm_after_a_boot_by_a_vmm_that_cannot_see_the_notice(rig, a, b):
-    """A library that is too old to look does the same."""
     (folder := rig.directory / "container").mkdir()
     confined = SimpleNamespace(name="a", vmm_socket=folder / "vmm.sock", wrapper=[])
     with Staged(rig, a, b) as move:

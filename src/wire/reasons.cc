@@ -35,29 +35,4 @@ Reject reject_for(Refusal refusal, std::string_view vm) {
   return {.reason = std::string_view(words_for(refusal, vm)), .refusal = refusal};
 }
 
-namespace version8 {
-
-// A lane's hello has the migration's key.
-Purpose purpose_of(const Hello& hello, bool only_asks, bool debriefs) {
-  if (debriefs) return Purpose::kDebrief;
-  if (hello.epoch == kLastEpoch) return only_asks ? Purpose::kEndingQuery : Purpose::kFarewell;
-  if (only_asks) return Purpose::kDryRun;
-  bool is_query = hello.after && !hello.may_begin && hello.key == FingerprintKey{};
-  return is_query ? Purpose::kQuery : Purpose::kLane;
-}
-
-Refusal refusal_in(std::string_view reason) {
-  if (reason.contains(kHasRunThere)) return Refusal::kHasRunSince;
-  if (reason == kHasNoRecord) return Refusal::kNoRecord;
-  if (!reason.ends_with(kVmmMayReturn)) return Refusal::kOther;
-  if (reason.starts_with(kHasNoRecord)) return Refusal::kNoRecordYet;
-  return reason.starts_with(kHasJustRestarted) ? Refusal::kJustRestarted : Refusal::kMayHearOfBoot;
-}
-
-Remark remark_in(std::string_view reason) {
-  if (reason == kStartedAfresh || reason.starts_with(kHasRunHere)) return Remark::kHasRunSince;
-  return reason.contains(kArrivedStopped) ? Remark::kArrivedStopped : Remark::kNone;
-}
-
-}  // namespace version8
 }  // namespace pageferry::wire

@@ -3,8 +3,6 @@
 #include <atomic>
 #include <cstring>
 
-#include "wire/reasons.h"
-
 namespace pageferry {
 namespace {
 
@@ -100,8 +98,7 @@ void Ledger::advance(Stage stage, Instant now, std::string_view reason, Remark r
 
 Remark Ledger::remark_on(const Record& record) const {
   if (!has_ended(record.stage)) return Remark::kNone;
-  Remark remark = std::atomic_ref(marks().remark);
-  return remark != Remark::kNone ? remark : wire::version8::remark_in(record.reason.view());
+  return std::atomic_ref(marks().remark);
 }
 
 void Ledger::mark_given_back() {
