@@ -2,6 +2,7 @@
 
 #include <linux/magic.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include "memory/pagemap.h"
 #include "os/descriptor.h"
@@ -25,6 +26,13 @@ Result<WriteTracker> WriteTracker::open(const Fd& userfaultfd, const Fd& pagemap
   Userfaultfd adopted = PF_TRY(Userfaultfd::adopt(userfaultfd));
   Fd copy = PF_TRY(duplicate(pagemap.get()));
   return WriteTracker(std::move(adopted), std::move(copy), std::move(layout));
+}
+
+// A pagemap is empty once its address space has gone. Until then it refuses to read part of an
+// entry.
+bool WriteTracker::has_vmm_died() const {
+  char part = 0;
+  return ::pread(pagemap_.get(), &part, 1, 0) == 0;
 }
 
 Result<> WriteTracker::start() const {

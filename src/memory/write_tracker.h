@@ -21,6 +21,10 @@ class WriteTracker {
   // The two that open() took.
   std::array<int, 2> descriptors() const { return {userfaultfd_.fd(), pagemap_.get()}; }
 
+  // Whether the VMM's address space has gone. A dying process loses that first, and counts as
+  // exited only once all its memory is unmapped. This waits for no lock of the VMM's.
+  bool has_vmm_died() const;
+
   // Both are idempotent, and neither may be used on a VM that is still arriving, whose trapping
   // they would end. start() protects nothing by itself, and keeps the protection that a dead agent
   // left.

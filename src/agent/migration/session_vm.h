@@ -29,7 +29,9 @@ class SessionVm : public Interface {
   }
 
   bool alive() const override { return vm_->alive(); }
-  bool has_exited() const override { return !vm_->alive() || vm_->has_exited(); }
+  bool has_exited() const override {
+    return !vm_->alive() || vm_->has_exited() || vm_->writes().has_vmm_died();
+  }
   void resume(driver::Vmm::Done done) override { vm_->resume(std::move(done)); }
   void end(pageferry_ending ending) override { vm_->end(ending); }
   CallbackTimes callback_times() const override { return vm_->callback_times(); }
