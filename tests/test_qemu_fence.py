@@ -174,9 +174,10 @@ def test_the_mark_follows_a_snapshot_to_the_new_image(rig, a, b, disk):
     leaving.monitor.execute(
         "blockdev-snapshot-sync", {"device": "virtio0", "snapshot-file": str(overlay)}
     )
+    of_the_boot = os.getxattr(rig.directory / "disk.qcow2", ATTRIBUTE)
     move_on(rig, a, b, QEMU, ["-drive", f"file={overlay},if=virtio"]).await_counting()
     assert ATTRIBUTE in os.listxattr(overlay)
-    assert ATTRIBUTE not in os.listxattr(rig.directory / "disk.qcow2")
+    assert os.getxattr(rig.directory / "disk.qcow2", ATTRIBUTE) == of_the_boot
 
 
 def test_an_image_that_is_only_read_gets_no_mark(rig, a, b, disk):

@@ -1,127 +1,194 @@
 /*
- * The fence, as src/vmm/fence does it, and with its names. There are no agents: whatever they or an
- * operator may decide, any VMM here may boot the VM, load any state that was ever saved, or be told
- * to start. Each BUG_ macro plants one mistake, which the checks must find.
+ * The fence, as src/vmm/fence does it, and with its names: one VM, and one place for its mark. There
+ * are no agents: whatever they or an operator may decide, any VMM here may boot the VM, load any
+ * state that was ever saved, stop, start, or die. Each BUG_ macro plants one mistake, which the
+ * checks must find.
  */
 
-#define NOBODY 255
+#define NOBODY  255
+#define ENTRIES 3
+#define DRAWS   5
+#define STATES  2
 
-/* With -DFAILING, any use of the storage may fail, and any VMM may keep no fence at all. */
-#if defined(FAILING) || defined(BUG_MISSING_MARK_REFUSES)
-#define may_fail true
-#define VMMS     2
-#define PAUSES   2
+/* With -DFAILING, the storage may drop a running VMM's lock, and its mark may come back old. */
+#if defined(FAILING) || defined(BUG_MISSING_ENTRY_REFUSES) || defined(BUG_ENTRY_IS_ADDED_AT_STOP)
+#define is_failing true
+#define VMMS       2
 #else
-#define may_fail false
-#define VMMS     3
-#define PAUSES   3
+#define is_failing false
+#define VMMS       3
 #endif
 
-/* The storage. Each pause has its place in the mark, and a state has the number of its pause. */
+/* The storage. The latest entry comes first, and a number is all serial. */
 byte locker = NOBODY;
-bool noted[PAUSES + 1], has_digest[PAUSES + 1], has_run_since[PAUSES + 1];
+byte numbers[ENTRIES], digests[ENTRIES], old_numbers[ENTRIES], old_digests[ENTRIES];
+bool stale[ENTRIES], old_stale[ENTRIES];
 
-/* The truth. */
-byte pauses, runners;
-bool was_saved[PAUSES + 1];
-bool is_outdated[PAUSES + 1]; /* The VM has run since. */
-bool is_given_up[PAUSES + 1]; /* Or a VMM has gone past the last step before that. */
+/* The truth. Copies 0 to VMMS - 1 are in the VMMs, and the others are the saved states. */
+byte draws, states, runners;
+bool has_lost_lock, was_restored;
+bool is_outdated[VMMS + STATES]; /* The VM has run since. */
+bool is_given_up[VMMS + STATES]; /* Or a VMM has gone past the last step before that. */
+/* The fence's limit: pauses have filled the whole mark, or one that had come back old has grown. */
+bool was_crowded_out;
 
-#define for_pauses(statement) i = 1; do :: i <= pauses -> statement; i++ :: else -> break od; i = 0
+hidden byte i, at;
 
+#define for_each(count, statement) i = 0; do :: i < count -> statement; i++ :: else -> break od
+#define set_for_others(truth) for_each(VMMS + states, truth[i] = truth[i] || i != _pid)
+#define unlock() locker = (locker == _pid -> NOBODY : locker)
 #ifdef BUG_MARK_WITHOUT_LOCK
 #define may_lock true
 #else
 #define may_lock (locker == NOBODY || locker == _pid)
 #endif
-#define unlock() locker = (locker == _pid -> NOBODY : locker)
-
-/* A destination finds its pause by the digest alone. */
-#define is_named (is_source -> noted[copy] : has_digest[copy])
-#ifdef BUG_MISSING_MARK_REFUSES
-#define is_stale (copy != 0 && (!is_named || has_run_since[copy]))
+#ifdef BUG_MISSING_ENTRY_REFUSES
+#define has_gained true
 #else
-#define is_stale (copy != 0 && is_named && has_run_since[copy])
+#define has_gained (numbers[0] > last_serial)
 #endif
 
-/* Fence::check_all. It goes on with the lock, or without if the storage fails. */
-#define check_or(refused) \
-  if \
-  :: atomic { may_lock -> locker = _pid; \
-              if :: is_stale -> assert(is_given_up[copy]); unlock(); goto refused :: else fi } \
-  :: !may_lock -> goto refused \
-  :: may_fail -> skip \
-  fi
-#define write(change) if :: atomic { change } :: may_fail -> skip fi
-#define may_die() if :: true :: goto dead fi
+/* OwnEntry::follow, and Fence::learn. */
+inline follow() {
+  at = 0;
+  do
+  :: at < ENTRIES && (number != 0 -> numbers[at] != number : digest == 0 || digests[at] != digest)
+     -> at++
+  :: else -> break
+  od;
+  if
+  :: at < ENTRIES ->
+     number = numbers[at]; is_stale = is_stale || stale[at];
+     last_serial = (last_serial == 0 -> numbers[0] : last_serial)
+  :: else -> is_stale = is_stale || (last_serial != 0 && numbers[ENTRIES - 1] != 0 && has_gained)
+  fi;
+  assert(!is_stale || is_given_up[_pid] || was_crowded_out)
+}
 
-#ifdef BUG_BOOT_LEAVES_NO_MARK
-#define leaves_mark (copy != 0)
-#else
-#define leaves_mark true
+/* Mark::least_needed, and OwnEntry::add. */
+inline add() {
+  at = ENTRIES - 1;
+  for_each(ENTRIES, at = (stale[i] -> i : at));
+  for_each(ENTRIES, at = (numbers[i] == 0 || (stale[i] && digests[i] == 0) -> i : at));
+  was_crowded_out = was_crowded_out || was_restored ||
+                    (numbers[at] != 0 && (!stale[at] || digests[at] != 0));
+#ifdef BUG_OLDEST_ENTRY_IS_DROPPED
+  at = ENTRIES - 1;
 #endif
-#define note_run() for_pauses(has_run_since[i] = has_run_since[i] || (noted[i] && leaves_mark))
+  do
+  :: at > 0 ->
+     numbers[at] = numbers[at - 1]; digests[at] = digests[at - 1]; stale[at] = stale[at - 1]; at--
+  :: else -> break
+  od;
+  draws++; numbers[0] = draws; digests[0] = 0; stale[0] = false;
+  number = draws; digest = 0; last_serial = draws
+}
+
+inline note_pause() { if :: at == ENTRIES || digest != 0 -> add() :: else fi }
+#define make_others_stale() \
+  for_each(ENTRIES, stale[i] = numbers[i] != 0 && (numbers[i] != number || digest != 0))
+
+#define load(state) \
+  d_step { \
+    step == dead && state < states -> \
+    step = stopped; digest = state + 1; \
+    is_outdated[_pid] = is_outdated[VMMS + state]; is_given_up[_pid] = is_given_up[VMMS + state]; \
+    follow(); \
+    is_boot = number == 0 && was_crowded_out \
+  }
+
+mtype = { dead, stopped, taken, noted, running, pausing };
 
 active [VMMS] proctype vmm() {
-  byte copy, i;
-  bool is_source, runs;
+  mtype step = dead;
+  byte number, digest, last_serial;
+  bool is_stale, is_boot;
 
-dead:
-  atomic { runners = runners - runs; runs = false; copy = 0; is_source = false; unlock() }
 end:
-  if
-  :: goto stopped /* It would boot the VM. */
-  :: atomic { select (copy : 1 .. PAUSES); if :: !was_saved[copy] -> goto dead :: else fi }
-  fi;
-  /* Fence::expect. */
-  check_or(dead);
+  do
+  :: d_step { step != dead ->
+       runners = runners - (step == running); step = dead; unlock();
+       number = 0; digest = 0; last_serial = 0; is_stale = false; is_boot = false }
+  :: d_step { step == dead -> step = stopped; is_boot = true }
+  :: load(0)
+  :: load(1)
 #ifdef BUG_MARK_AT_LOAD
-  write(note_run());
+  :: d_step { step == stopped && digest != 0 -> make_others_stale(); skip }
 #endif
-  unlock();
 
-stopped:
-  if
-  :: goto dead
-  :: copy != 0 && pauses < PAUSES -> /* It moves on, though it has not run here. */
-#ifndef BUG_STALE_COPY_MOVES_ON
-     check_or(stopped);
-#endif
-     goto pause
-  :: check_or(stopped) /* Fence::take. */
-  fi;
-  may_die();
+  /* Fence::take, and let_go(). A step at which the storage fails is not taken. */
+  :: d_step { step == stopped && may_lock ->
+       follow(); if :: !is_stale -> locker = _pid; step = taken :: else fi }
+  :: d_step { step == taken -> step = stopped; unlock() }
+
   /* Fence::handle_start. Whoever dies just after this has made the other copies stale. */
-  atomic { for_pauses(is_given_up[i] = true); write(note_run()) }
-  may_die();
-  atomic { assert(may_fail || (runners == 0 && !is_outdated[copy]));
-           runners++; runs = true; copy = 0; for_pauses(is_outdated[i] = true) }
-  if
-  :: goto dead
-  :: pauses < PAUSES
-  fi;
+  :: d_step { step == taken && draws < DRAWS ->
+       follow();
+       if
+#ifdef BUG_BOOT_LEAVES_NO_MARK
+       :: is_boot -> step = noted
+#endif
+       :: !is_stale ->
+          set_for_others(is_given_up); make_others_stale(); step = noted;
+#ifdef BUG_ENTRY_IS_ADDED_AT_STOP
+          number = 0; digest = 0; last_serial = 0
+#else
+          note_pause()
+#endif
+       :: else
+       fi }
+  :: d_step { step == noted ->
+       assert(runners == 0 || has_lost_lock);
+       assert(is_boot || !is_outdated[_pid] || was_restored);
+       runners++; step = running; is_boot = false;
+       set_for_others(is_outdated); is_outdated[_pid] = false; is_given_up[_pid] = false }
 
-pause:
-  /* Fence::begin_pause. */
-  atomic {
-    if :: pauses == PAUSES -> goto dead :: else fi;
-    pauses++; is_outdated[pauses] = is_outdated[copy]; is_given_up[pauses] = is_given_up[copy];
-    copy = pauses; is_source = true
-  }
-#ifndef BUG_PAUSE_IS_NOTED_LATE
-  write(noted[copy] = true);
+  /* Fence::handle_stop. */
+  :: d_step { step == running ->
+#ifdef BUG_ENTRY_IS_ADDED_AT_STOP
+       add();
 #endif
-  /* QEMU lets go of its locks as it stops, and any other VMM only once it has saved the VM. */
-  atomic { runners = runners - runs; runs = false }
-  if :: unlock() :: skip fi;
-  may_die();
+       runners--; step = stopped; unlock() }
+
+  /* Fence::begin_pause. QEMU lets go of its locks as it stops. The save may fail. */
+  :: d_step { (step == running || (step == stopped && !is_boot)) && may_lock && draws < DRAWS ->
+       follow();
+#ifdef BUG_STALE_COPY_MOVES_ON
+       is_stale = false;
+#endif
+       if
+       :: !is_stale -> note_pause(); runners = runners - (step == running); step = pausing; unlock()
+       :: else
+       fi }
+  :: d_step { step == pausing -> step = stopped }
+
   /* Fence::handle_saved. */
-#ifdef BUG_SAVE_GOES_ON_WITHOUT_LOCK
-  if :: !may_lock -> was_saved[copy] = true; goto stopped :: else fi;
+  :: d_step { step == pausing && may_lock && states < STATES ->
+       follow();
+       if
+       :: !is_stale ->
+          note_pause();
+          is_outdated[VMMS + states] = is_outdated[_pid];
+          is_given_up[VMMS + states] = is_given_up[_pid];
+          states++; digest = states;
+#ifndef BUG_SAVE_GOES_ON_WITHOUT_DIGEST
+          digests[at] = digest
 #endif
-  check_or(stopped);
-  write(noted[copy] = true; has_digest[copy] = true);
-  unlock();
-  was_saved[copy] = true;
-  goto stopped
+       :: else
+       fi;
+       step = stopped }
+
+  :: d_step { is_failing && step == running && locker == _pid ->
+       locker = NOBODY; has_lost_lock = true }
+  od
+}
+
+active proctype backup() {
+end:
+  d_step { is_failing && numbers[ENTRIES - 1] != 0 ->
+    for_each(ENTRIES, old_numbers[i] = numbers[i]; old_digests[i] = digests[i]; old_stale[i] = stale[i]);
+    skip }
+  d_step {
+    for_each(ENTRIES, numbers[i] = old_numbers[i]; digests[i] = old_digests[i]; stale[i] = old_stale[i]);
+    was_restored = true }
 }

@@ -1,6 +1,5 @@
 #include "vmm/fence/fence.h"
 
-#include <sys/random.h>
 #include <unistd.h>
 
 #define XXH_INLINE_ALL  // A VMM need not link that library for this.
@@ -23,17 +22,11 @@ using Kind = MarkFile::Kind;
 constexpr char kUsualDirectory[] = "/var/lib/pageferry-fence";
 // NFS frees the locks of a host that it has lost after 90 s.
 constexpr Duration kPatienceOfAFreshCopy = 120s;
+constexpr Duration kBetweenTries = 10ms;
 
 // Never 0, which stands for none.
 uint64_t digest_of(std::span<const std::byte> bytes) {
   return XXH3_64bits(bytes.data(), bytes.size()) | 1;
-}
-
-// A VMM's sandbox may deny random numbers, and the time does nearly as well.
-uint64_t draw_pause() {
-  uint64_t number = now().time_since_epoch() / 1ns;
-  std::ignore = ::getrandom(&number, sizeof number, 0);
-  return number | 1;
 }
 
 }  // namespace
@@ -49,7 +42,8 @@ Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::str
       image_locks_(locks) {
   if (directory.empty()) return;
   std::string suffix = ticket != 0 ? fmt::format("@{:016x}", ticket) : "";
-  places_.push_back({MarkFile(Kind::kOwnFile, fmt::format("{}/{}{}", directory, name_, suffix))});
+  places_.push_back(
+      {MarkFile(Kind::kOwnFile, fmt::format("{}/{}{}", directory, name_, suffix)), OwnEntry(vm_)});
 }
 
 void Fence::set_disks(const std::vector<std::string>& paths) {
@@ -64,7 +58,8 @@ void Fence::set_disks(const std::vector<std::string>& paths) {
       return place.file.path() == path ||
              std::filesystem::equivalent(place.file.path(), path, error);
     };
-    if (std::ranges::none_of(places_, is_it)) places_.push_back({MarkFile(Kind::kImage, path)});
+    if (std::ranges::none_of(places_, is_it))
+      places_.push_back({MarkFile(Kind::kImage, path), OwnEntry(vm_)});
   }
 }
 
@@ -74,39 +69,39 @@ void Fence::probe() {
   sum_up_troubles();
 }
 
-// The pause is noted before the VM stops, or a boot could come between the two and not see it.
+// The copy needs its entry before the VM stops, or a boot could come between the two unseen.
 Result<> Fence::begin_pause() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kTaken) note_run();
-  if (state_ == State::kRunning) forget_copy();
-  // A VM that has not run since its last pause is still that copy, and stale if that one is.
-  Result<> is_fresh = copy_ ? check_all() : Result<>();
-  if (is_fresh) {
-    const Copy last = copy_;
-    forget_copy();
-    is_fresh = note_pause();
-    if (!is_fresh) {
-      forget_copy();
-      copy_ = last;
-    }
-  }
+  const bool runs = state_ != State::kStopped;
+  Result<> noted = at_each_place([&](Place& place) {
+    if (runs) return note_run_at(place);
+    return update(place, [&](Mark& mark) { place.entry.note_pause(mark); });
+  });
   unlock_unheld();
-  return is_fresh;
+  return noted;
 }
 
 Result<> Fence::handle_saved(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
-  copy_.digest = digest_of(state);
-  Result<> is_fresh = note_pause();
+  const uint64_t digest = digest_of(state);
+  Result<> noted = at_each_place([&](Place& place) {
+    return update(place, [&](Mark& mark) { place.entry.note_save(mark, digest); });
+  });
+  if (noted) {
+    for (Place& place : places_) place.entry.set_digest(digest);
+  }
   state_ = State::kStopped;
   unlock_unheld();
-  return is_fresh;
+  return noted;
 }
 
 Result<> Fence::expect(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
-  forget_copy();
-  copy_.digest = digest_of(state);
+  const uint64_t digest = digest_of(state);
+  for (Place& place : places_) {
+    place = {.file = std::move(place.file), .entry = OwnEntry(vm_), .trouble = place.trouble};
+    place.entry.set_digest(digest);
+  }
   return look_at_all();
 }
 
@@ -119,18 +114,15 @@ Result<> Fence::take() {
   for (Instant deadline = now() + kPatienceOfAFreshCopy;;) {
     Result<> taken = try_to_take();
     if (taken || taken.error().kind != kPending || now() >= deadline) return taken;
-    std::this_thread::sleep_for(10ms);
+    std::this_thread::sleep_for(kBetweenTries);
   }
 }
 
 Result<> Fence::try_to_take() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kRunning) forget_copy();  // The pause has failed before the VM stopped.
-  if (state_ != State::kStopped) return {};
-  Result<> is_fresh = check_all();
-  if (is_fresh) state_ = State::kTaken;
+  Result<> taken = take_all();
   unlock_unheld();
-  return is_fresh;
+  return taken;
 }
 
 void Fence::let_go() {
@@ -141,25 +133,28 @@ void Fence::let_go() {
 
 Result<> Fence::start() {
   ScopedLock lock(mutex_);
-  Result<> is_fresh = state_ == State::kStopped ? check_all() : Result<>();
-  if (is_fresh && state_ != State::kRunning) note_run();
+  Result<> started = take_all();
+  if (started) started = note_run();
   unlock_unheld();
-  return is_fresh;
+  return started;
 }
 
 void Fence::handle_start() {
-  ScopedLock lock(mutex_);
-  if (state_ != State::kTaken) return;
-  note_run();
-  unlock_unheld();
+  for (;; std::this_thread::sleep_for(kBetweenTries)) {
+    ScopedLock lock(mutex_);
+    const Result<> noted = note_run();
+    unlock_unheld();
+    if (noted) return;
+  }
 }
 
 void Fence::handle_boot() {
   ScopedLock lock(mutex_);
-  note_run();
-  unlock_unheld();
+  state_ = State::kRunning;
+  note_run_where_missing();
 }
 
+// It writes nothing: a host that has lost its lock would write late, and pass for fresh.
 void Fence::handle_stop() {
   ScopedLock lock(mutex_);
   state_ = State::kStopped;
@@ -168,9 +163,100 @@ void Fence::handle_stop() {
 
 void Fence::handle_plug() {
   ScopedLock lock(mutex_);
-  if (state_ != State::kRunning || copy_) return;  // The VM's own pause must stay fresh.
+  if (state_ == State::kRunning) note_run_where_missing();
+}
+
+Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step) {
+  for (Place& place : places_) PF_TRY(judge(place, step(place)));
+  return {};
+}
+
+Result<> Fence::judge(Place& place, const Result<>& step) const {
+  PF_TRY(check_fresh(place));
+  if (step || step.error().kind == kRefused || step.error().kind == kPending) return step;
+  place.note(step);
+  return {};
+}
+
+Result<> Fence::look_at(Place& place) const {
+  const MarkFile::Look seen = PF_TRY(place.file.look(vm_));
+  PF_TRY(learn(place, seen.mark));
+  return seen.is_locked ? refuse_as_locked(place) : Result<>();
+}
+
+Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change) const {
+  PF_TRY(lock(place));
+  const Mark found = PF_TRY(place.file.read());
+  PF_TRY(learn(place, found));
+  Mark mark = found;
+  change(mark);
+  if (mark != found) PF_TRY(place.file.write(mark));
+  place.note(place.file.check_is_sound());
+  return learn(place, mark);
+}
+
+Result<> Fence::note_run_at(Place& place) const {
+  return update(place, [&](Mark& mark) { place.entry.note_run(mark); });
+}
+
+Result<> Fence::lock(Place& place) const {
+  auto is_held = [](const Result<>& locked) { return !locked && locked.error().kind == kRefused; };
+  Result<> locked = place.file.lock(vm_);
+  if (!is_held(locked)) return locked;
+  PF_TRY(judge(place, look_at(place)));
+  locked = place.file.lock(vm_);  // The holder has just let go, or else the mark cannot be read.
+  return is_held(locked) ? refuse_as_locked(place) : locked;
+}
+
+// A copy stays stale until an operator removes the mark.
+Result<> Fence::learn(Place& place, const Mark& mark) const {
+  if (place.entry.follow(mark)) {
+    place.stale_on = place.file.file_system();
+  } else if (place.stale_on && mark.latest(vm_) == nullptr && !mark.is_full() &&
+             place.stale_on == place.file.file_system()) {
+    place.stale_on.reset();
+  }
+  place.names_copy = place.entry.is_in(mark);
+  return check_fresh(place);
+}
+
+Result<> Fence::check_fresh(const Place& place) const {
+  if (!place.stale_on) return {};
+  return fail(kRefused,
+              "{} would run twice: this copy is stale, since the mark of {} shows a later run",
+              name_, place.file.path());
+}
+
+Result<> Fence::refuse_as_locked(const Place& place) const {
+  return fail(place.names_copy ? kPending : kRefused,
+              "{} would run twice: another VMM has locked {}", name_, place.file.path());
+}
+
+Result<> Fence::look_at_all() {
+  Result<> seen = at_each_place([this](Place& place) { return look_at(place); });
+  sum_up_troubles();
+  return seen;
+}
+
+Result<> Fence::take_all() {
+  if (state_ != State::kStopped) return {};
+  PF_TRY(at_each_place([this](Place& place) { return update(place, [](Mark&) {}); }));
+  state_ = State::kTaken;
+  return {};
+}
+
+Result<> Fence::note_run() {
+  if (state_ != State::kTaken) return {};
+  PF_TRY(at_each_place([this](Place& place) { return note_run_at(place); }));
+  state_ = State::kRunning;
+  return {};
+}
+
+// The guest runs already, so nothing can be refused.
+void Fence::note_run_where_missing() {
   for (Place& place : places_) {
-    if (!place.has_noted_run) note_run_at(place);
+    if (place.names_copy) continue;
+    if (Result<> noted = note_run_at(place); !noted) place.note(noted);
   }
   unlock_unheld();
 }
@@ -179,107 +265,6 @@ void Fence::handle_plug() {
 bool Fence::holds(const Place& place) const {
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs;
-}
-
-// Such a VMM has kept its locks through any stop that was not for a move.
-bool Fence::matters_for_start(const Place& place) const {
-  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
-         !place.has_noted_run || copy_;
-}
-
-Result<> Fence::visit(Place& place, const std::function<Result<>(Mark&)>& change) {
-  Result<> locked = place.file.lock(vm_);
-  if (!locked && locked.error().kind == kRefused) {
-    PF_TRY(look_at(place));
-    locked = place.file.lock(vm_);  // The holder has just let go, or else the mark cannot be read.
-    if (!locked && locked.error().kind == kRefused)
-      return refuse_as_locked(place.has_named_copy ? kPending : kRefused, place);
-  }
-  auto use_storage = [&]() -> Result<> {
-    PF_TRY(locked);
-    const Mark found = PF_TRY(place.file.read());
-    Mark mark = found;
-    PF_TRY(change(mark));
-    return mark == found ? place.file.check_is_sound() : place.file.write(mark);
-  };
-  Result<> used = use_storage();
-  if (!used && used.error().kind == kRefused) return used;
-  place.note(used);
-  return {};
-}
-
-Result<> Fence::refuse_as_locked(Error::Kind kind, const Place& place) const {
-  return fail(kind, "{} would run twice: another VMM has locked {}", name_, place.file.path());
-}
-
-Result<> Fence::look_at(Place& place) {
-  Result<MarkFile::Look> seen = place.file.look(vm_);
-  if (!seen) {
-    place.trouble = seen.error().message;
-    return {};
-  }
-  PF_TRY(check_fresh(place, seen->mark));
-  if (!seen->is_locked) return {};
-  return refuse_as_locked(seen->mark.names(vm_, copy_) ? kPending : kRefused, place);
-}
-
-Result<> Fence::look_at_all() {
-  for (Place& place : places_) {
-    if (matters_for_start(place)) PF_TRY(look_at(place));
-  }
-  sum_up_troubles();
-  return {};
-}
-
-Result<> Fence::check_fresh(Place& place, const Mark& mark) const {
-  if (mark.is_stale(vm_, copy_, place.has_named_copy))
-    return fail(kRefused,
-                "{} would run twice: this copy is stale, since the mark of {} shows a later run",
-                name_, place.file.path());
-  place.has_named_copy |= mark.names(vm_, copy_);
-  return {};
-}
-
-Result<> Fence::check_all() {
-  for (Place& place : places_) {
-    if (!matters_for_start(place)) continue;
-    PF_TRY(visit(place, [&](Mark& mark) PF_REQUIRES(mutex_) { return check_fresh(place, mark); }));
-  }
-  return {};
-}
-
-Result<> Fence::note_pause() {
-  if (copy_.pause == 0) copy_.pause = draw_pause();
-  for (Place& place : places_) {
-    auto add_pause = [&](Mark& mark) PF_REQUIRES(mutex_) -> Result<> {
-      PF_TRY(check_fresh(place, mark));
-      mark.note_pause(vm_, copy_);
-      return {};
-    };
-    PF_TRY(visit(place, add_pause));
-  }
-  return {};
-}
-
-void Fence::note_run() {
-  for (Place& place : places_) {
-    if (matters_for_start(place)) note_run_at(place);
-  }
-  forget_copy();
-  state_ = State::kRunning;
-}
-
-void Fence::note_run_at(Place& place) {
-  std::ignore = visit(place, [&](Mark& mark) PF_REQUIRES(mutex_) {
-    mark.note_run(vm_, copy_);
-    return Result<>();
-  });
-  place.has_noted_run = true;
-}
-
-void Fence::forget_copy() {
-  copy_ = {};
-  for (Place& place : places_) place.has_named_copy = false;
 }
 
 void Fence::unlock_unheld() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "base/mutex.h"
 #include "base/synchronized.h"
 #include "vmm/fence/mark_file.h"
+#include "vmm/fence/own_entry.h"
 
 // Keeps a copy of a VM from running once the VM has run elsewhere, by marks on storage that the
 // hosts share. No agent takes part. docs/fence.md has the rules, and lab/model/fence.pml checks
@@ -49,7 +51,7 @@ class Fence {
   // take(), without that wait, and then makes every other copy stale. Call it no sooner than it
   // must be: a copy that dies after this takes the VM with it. It does nothing if the VM runs.
   Result<> start();
-  // That second half, which does nothing unless the VM has been taken.
+  // That second half, which does nothing unless the VM has been taken. It waits until it may.
   void handle_start();
   // The same for a VM that runs already, whoever holds the lock.
   void handle_boot();
@@ -60,28 +62,35 @@ class Fence {
  private:
   struct Place {
     MarkFile file;
-    bool has_named_copy = false;
-    bool has_noted_run = false;
+    OwnEntry entry;
+    bool names_copy = false;
+    std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;
 
     void note(const Result<>& use) { trouble = use ? "" : use.error().message; }
   };
 
-  bool holds(const Place& place) const PF_REQUIRES(mutex_);
-  bool matters_for_start(const Place& place) const PF_REQUIRES(mutex_);
-  // Fails as `change` does, or if another holds the lock. It leaves the lock to unlock_unheld().
-  Result<> visit(Place& place, const std::function<Result<>(Mark&)>& change) PF_REQUIRES(mutex_);
-  Result<> check_fresh(Place& place, const Mark& mark) const PF_REQUIRES(mutex_);
+  // Takes the step at one place after another, until one stands in the way.
+  Result<> at_each_place(const std::function<Result<>(Place&)>& step) PF_REQUIRES(mutex_);
+  Result<> judge(Place& place, const Result<>& step) const;
+
+  // The steps. A lock that one takes is left to unlock_unheld().
+  Result<> look_at(Place& place) const;
+  Result<> update(Place& place, const std::function<void(Mark&)>& change) const;
+  Result<> note_run_at(Place& place) const;
+
+  Result<> lock(Place& place) const;
+  Result<> learn(Place& place, const Mark& mark) const;
+  Result<> check_fresh(const Place& place) const;
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
-  Result<> look_at(Place& place) PF_REQUIRES(mutex_);
-  Result<> refuse_as_locked(Error::Kind kind, const Place& place) const;
-  Result<> look_at_all() PF_REQUIRES(mutex_);
+  Result<> refuse_as_locked(const Place& place) const;
+
   Result<> try_to_take();
-  Result<> check_all() PF_REQUIRES(mutex_);
-  Result<> note_pause() PF_REQUIRES(mutex_);
-  void note_run() PF_REQUIRES(mutex_);
-  void note_run_at(Place& place) PF_REQUIRES(mutex_);
-  void forget_copy() PF_REQUIRES(mutex_);
+  Result<> look_at_all() PF_REQUIRES(mutex_);
+  Result<> take_all() PF_REQUIRES(mutex_);
+  Result<> note_run() PF_REQUIRES(mutex_);
+  void note_run_where_missing() PF_REQUIRES(mutex_);
+  bool holds(const Place& place) const PF_REQUIRES(mutex_);
   void unlock_unheld() PF_REQUIRES(mutex_);
   void sum_up_troubles() PF_REQUIRES(mutex_);
 
@@ -93,7 +102,6 @@ class Fence {
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
-  Copy copy_ PF_GUARDED_BY(mutex_);  // From a pause or a load until the VM starts here.
 };
 
 }  // namespace pageferry::fence

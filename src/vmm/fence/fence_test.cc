@@ -48,6 +48,26 @@ class FenceTest : public testing::TestWithParam<MarkFile::Kind> {
     return destination;
   }
 
+  static void fill_mark(const Vmm& owner) {
+    for (int move = 0; move < 40; ++move) {
+      pause(owner, std::to_string(move));
+      ASSERT_TRUE(owner->start());
+    }
+  }
+
+  MarkFile mark_file() const { return {GetParam(), shared_ / (uses_image() ? "disk" : "db")}; }
+  Mark back_up() const { return mark_file().look(1)->mark; }
+
+  void remove_mark() const {
+    ::removexattr((shared_ / "disk").c_str(), MarkFile::kAttribute);
+    fs::remove(shared_ / "db");
+  }
+
+  void restore(const Mark& mark) const {
+    MarkFile file = mark_file();
+    ASSERT_TRUE(file.lock(1) && file.write(mark));
+  }
+
   ScratchDir shared_;
 };
 
@@ -177,6 +197,80 @@ TEST_P(FenceTest, AMarkThatIsGarbledRefusesNothing) {
   }
 }
 
+TEST_P(FenceTest, AGuestThatIsStoppedIsStaleAfterABoot) {
+  for (bool is_full : {false, true}) {
+    Vmm stopped = boot();
+    if (is_full) fill_mark(stopped);
+    stopped->handle_stop();
+    boot();
+    EXPECT_THAT(refusal(stopped->begin_pause()), HasSubstr("is stale"));
+    EXPECT_THAT(refusal(stopped->start()), HasSubstr("is stale"));
+  }
+}
+
+TEST_P(FenceTest, AStopAndAStartLeaveTheMarkAsItIs) {
+  Vmm owner = boot();
+  const Mark before = back_up();
+  owner->handle_stop();
+  EXPECT_EQ(refusal(owner->start()), "");
+  EXPECT_EQ(back_up(), before);
+}
+
+TEST_P(FenceTest, BootsDoNotPushOutAStateThatHasYetToBeLoaded) {
+  pause(boot(), "state");
+  for (int boots = 0; boots < 40; ++boots) boot();
+  EXPECT_THAT(refusal(vmm()->expect(bytes("state"))), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, NorDoTheMovesOfAnotherVm) {
+  Vmm source = boot();
+  pause(source, "state");
+  boot();
+  fill_mark(boot("other"));
+  EXPECT_THAT(refusal(vmm()->expect(bytes("state"))), HasSubstr("is stale"));
+  EXPECT_THAT(refusal(source->start()), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, ALaterPauseWithTheSameStateMakesNoCopyFresh) {
+  Vmm source = boot();
+  pause(source, "state");
+  Vmm old = load("state");
+  ASSERT_TRUE(source->start());
+  pause(source, "state");
+  EXPECT_THAT(refusal(old->start()), HasSubstr("is stale"));
+  EXPECT_EQ(refusal(load("state")->start()), "");
+}
+
+TEST_P(FenceTest, ARefusalStandsUntilTheMarkIsRemoved) {
+  Vmm source = boot();
+  pause(source, "state");
+  const Mark of_the_pause = back_up();
+  boot();
+  ASSERT_FALSE(source->check());
+  restore(of_the_pause);
+  EXPECT_THAT(refusal(source->start()), HasSubstr("is stale"));
+  ScratchDir away;
+  fs::rename(shared_.path(), away / "storage");
+  EXPECT_THAT(refusal(source->start()), HasSubstr("is stale"));
+  fs::rename(away / "storage", shared_.path());
+  remove_mark();
+  EXPECT_EQ(refusal(source->start()), "");
+}
+
+TEST_P(FenceTest, AFullMarkThatComesBackOldRefusesNothing) {
+  fill_mark(boot());
+  const Mark old = back_up();
+  for (bool is_long_ago : {false, true}) {
+    Vmm source = boot();
+    if (is_long_ago) fill_mark(source);
+    pause(source, "state");
+    Vmm destination = load("state");
+    restore(old);
+    EXPECT_EQ(refusal(source->check()), "");
+    EXPECT_EQ(refusal(destination->start()), "");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Homes, FenceTest,
                          testing::Values(MarkFile::Kind::kImage, MarkFile::Kind::kOwnFile));
 
@@ -217,8 +311,8 @@ TEST(Fence, TicketsTellNamesakesApart) {
 
 TEST(Mark, ItsBytesAreThoseThatEveryReleaseReads) {
   Mark mark;
-  mark.note_pause(0x33, {.pause = 0x11, .digest = 0x22});
-  mark.note_run(0x33, {});
+  mark.note(0x33, {.number = 0x11, .digest = 0x22});
+  mark.make_stale_but(0x33, 0);
   std::string expected(776, '\0');
   expected.replace(0, 8, "PFFENCE1");
   expected[8] = 0x11, expected[16] = 0x22, expected[24] = 0x33, expected[28] = 1;

@@ -2,9 +2,19 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 #include <type_traits>
 
 namespace pageferry::fence {
+namespace {
+
+// An even number has a serial in its upper half, which rises with each entry of a mark. The
+// library of 17adea34 draws odd numbers, which have none. That is given as 0.
+uint32_t serial_of(const Mark::Entry& entry) {
+  return entry.copy.number % 2 == 0 ? entry.copy.number >> 32 : 0;
+}
+
+}  // namespace
 
 static_assert(std::has_unique_object_representations_v<Mark> && sizeof(Mark) == 776);
 
@@ -14,35 +24,60 @@ Mark Mark::parse(std::span<const std::byte> bytes) {
   return found.format_ == Mark().format_ ? found : Mark();
 }
 
-// Two pauses can have the same state, as of a VM that is moved twice while it stands still. A
+// Two copies can have the same state, as of a VM that is moved twice while it stands still. A
 // destination then has the later.
-size_t Mark::find(uint32_t vm, Copy copy) const {
-  auto is_it = [&](const Pause& one) {
+size_t Mark::index_of(uint32_t vm, Copy copy) const {
+  auto is_it = [&](const Entry& one) {
     return copy && one.vm == vm &&
-           (copy.pause != 0 ? one.pause == copy.pause : one.digest == copy.digest);
+           (copy.number != 0 ? one.copy.number == copy.number : one.copy.digest == copy.digest);
   };
-  return std::ranges::find_if(pauses_, is_it) - pauses_.begin();
+  return std::ranges::find_if(entries_, is_it) - entries_.begin();
 }
 
-bool Mark::is_stale(uint32_t vm, Copy copy, bool was_named) const {
-  if (size_t at = find(vm, copy); at < kPauses) return pauses_[at].has_run_since != 0;
-  return was_named && std::ranges::count(pauses_, vm, &Pause::vm) == kPauses;
+const Mark::Entry* Mark::find(uint32_t vm, Copy copy) const {
+  const size_t at = index_of(vm, copy);
+  return at < kEntries ? &entries_[at] : nullptr;
 }
 
-void Mark::note_pause(uint32_t vm, Copy copy) {
-  if (size_t at = find(vm, copy); at < kPauses) {
-    pauses_[at].digest = copy.digest;
+const Mark::Entry* Mark::latest(uint32_t vm) const {
+  const auto* found = std::ranges::find(entries_, vm, &Entry::vm);
+  return found != entries_.end() ? found : nullptr;
+}
+
+bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
+  const Entry* entry = latest(vm);
+  if (entry == nullptr || earlier.find(vm, entry->copy) != nullptr) return false;
+  return serial_of(*entry) == 0 || serial_of(*entry) > earlier.last_serial();
+}
+
+uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
+
+uint64_t Mark::draw_number(uint32_t random) const {
+  return uint64_t{last_serial() + 1} << 32 | random << 2 | 2;
+}
+
+// The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.
+// A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
+size_t Mark::least_needed() const {
+  auto needlessness = [&](const Entry& one) {
+    return std::tuple(one.vm == 0, one.is_stale != 0 && one.copy.digest == 0 && serial_of(one) != 0,
+                      std::ranges::count(entries_, one.vm, &Entry::vm), one.is_stale != 0, &one);
+  };
+  return std::ranges::max_element(entries_, {}, needlessness) - entries_.begin();
+}
+
+void Mark::note(uint32_t vm, Copy copy) {
+  if (size_t at = index_of(vm, copy); at < kEntries) {
+    entries_[at].copy.digest = copy.digest;
     return;
   }
-  std::shift_right(pauses_.begin(), pauses_.end(), 1);
-  pauses_.front() = {.pause = copy.pause, .digest = copy.digest, .vm = vm};
+  std::shift_right(entries_.begin(), entries_.begin() + least_needed() + 1, 1);
+  entries_.front() = {.copy = copy, .vm = vm};
 }
 
-void Mark::note_run(uint32_t vm, Copy from) {
-  // Its source may keep no fence, and can still send the same state elsewhere.
-  if (from.digest != 0 && !names(vm, from)) note_pause(vm, from);
-  for (Pause& one : pauses_) {
-    if (one.vm == vm) one.has_run_since = 1;
+void Mark::make_stale_but(uint32_t vm, uint64_t number) {
+  for (Entry& one : entries_) {
+    if (one.vm == vm && (number == 0 || one.copy.number != number)) one.is_stale = 1;
   }
 }
 

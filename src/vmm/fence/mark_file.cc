@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -58,6 +59,11 @@ Result<> MarkFile::probe() const {
   unlocked.file_ = PF_TRY(open());
   PF_TRY(unlocked.read());
   return unlocked.check_is_sound();
+}
+
+int64_t MarkFile::file_system() const {
+  struct statfs about{};
+  return ::statfs(path_.c_str(), &about) == 0 ? about.f_type : 0;
 }
 
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {

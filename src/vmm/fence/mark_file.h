@@ -22,6 +22,9 @@ class MarkFile {
   // Whether it looks as if it could keep a mark.
   Result<> probe() const;
 
+  // The type of its file system, or 0. An unmounted directory has that of its mount point.
+  int64_t file_system() const;
+
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
     Mark mark;

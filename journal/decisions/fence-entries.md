@@ -1,0 +1,21 @@
+# The fence names a copy before its guest runs
+
+## The problem
+[The fence](fence.md) listed pauses of moves. Independent testers ran stale copies that had stood still for another reason, or whose refusal was forgotten, and had a sound copy refused by an old mark.
+
+## When a copy gets its entry
+| option | |
+| --- | --- |
+| At a move's pause | As it was. A stopped guest has none |
+| At every stop | A host that has lost its lock writes late, and passes for fresh. The model finds that. A stop for an I/O error would also need the storage just when it fails |
+| **With the write that notes its run** | Chosen. A stop writes nothing, and nor does a plain `cont` |
+
+An entry is kept until its copy is saved. Others may then hold that state, so the next run or pause draws a new one.
+
+## Which entry a full mark drops
+Every boot now adds one. If the oldest went, a supervisor's 32 boots would push out a state that a keeper still holds (`BUG_OLDEST_ENTRY_IS_DROPPED`).
+So stale entries without a digest go first: their one holder has seen them, and can tell that they were pushed out. That is not so for 17adea34, whose entries are therefore spared.
+
+## Numbers
+Each place draws its own. With one number for all, a clone that had been booted and was then plugged into its original would have called that stale.
+A number is even, and has a serial in its upper half. 17adea34 draws odd ones and only compares them, so the format is unchanged. A counter was once rejected because it is copied with an image. This one decides only whether a missing entry was pushed out, where every full mark used to refuse.

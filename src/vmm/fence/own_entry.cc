@@ -1,0 +1,51 @@
+#include "vmm/fence/own_entry.h"
+
+#include <sys/random.h>
+
+#include <tuple>
+#include <utility>
+
+#include "os/wait.h"
+
+namespace pageferry::fence {
+
+bool OwnEntry::follow(const Mark& mark) {
+  if (mark.find(vm_, {.number = drawn_}) != nullptr) {
+    copy_ = {.number = std::exchange(drawn_, 0)};
+    first_named_in_.reset();
+  }
+  const Mark::Entry* entry = mark.find(vm_, copy_);
+  if (entry == nullptr)
+    return first_named_in_ && mark.is_full() && mark.has_gained(vm_, *first_named_in_);
+  // From now on a later copy with the same state is not taken for this one.
+  copy_.number = entry->copy.number;
+  if (copy_.digest == 0) copy_.digest = entry->copy.digest;
+  if (!first_named_in_) first_named_in_ = mark;
+  return entry->is_stale != 0;
+}
+
+// An entry with a digest is left to whoever else has that state.
+void OwnEntry::note_pause(Mark& mark) {
+  if (!is_in(mark) || copy_.digest != 0) add(mark, 0);
+}
+
+void OwnEntry::note_save(Mark& mark, uint64_t digest) {
+  is_in(mark) ? mark.note(vm_, {copy_.number, digest}) : add(mark, digest);
+}
+
+void OwnEntry::note_run(Mark& mark) {
+  // Its source may keep no fence, and can still send the same state elsewhere.
+  if (copy_.digest != 0) mark.note(vm_, copy_);
+  mark.make_stale_but(vm_, copy_.digest == 0 ? copy_.number : 0);
+  note_pause(mark);
+}
+
+// A VMM's sandbox may deny random numbers, and the time does nearly as well.
+void OwnEntry::add(Mark& mark, uint64_t digest) {
+  auto random = static_cast<uint32_t>(now().time_since_epoch() / 1ns);
+  std::ignore = ::getrandom(&random, sizeof random, 0);
+  drawn_ = mark.draw_number(random);
+  mark.note(vm_, {drawn_, digest});
+}
+
+}  // namespace pageferry::fence

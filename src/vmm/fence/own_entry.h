@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "vmm/fence/mark.h"
+
+namespace pageferry::fence {
+
+// Follows the entry that stands for a VMM's copy in one mark. The copy has one from before its
+// guest runs, so a stop needs no write, and any later run elsewhere makes it stale.
+class OwnEntry {
+ public:
+  explicit OwnEntry(uint32_t vm) : vm_(vm) {}
+
+  // The copy is that saved state, which other VMMs may hold too.
+  void set_digest(uint64_t digest) { copy_.digest = digest; }
+
+  // Call it with every mark that is read or written. Returns whether that shows a later run: it
+  // says so, or later entries have pushed this one out. So a mark that is old, missing or was
+  // copied with an image shows none.
+  bool follow(const Mark& mark);
+  bool is_in(const Mark& mark) const { return mark.find(vm_, copy_) != nullptr; }
+
+  // Each changes a mark that follow() has just seen. Writing it may fail, or only seem to.
+  void note_pause(Mark& mark);
+  void note_save(Mark& mark, uint64_t digest);
+  void note_run(Mark& mark);
+
+ private:
+  void add(Mark& mark, uint64_t digest);
+
+  uint32_t vm_;
+  Copy copy_;
+  uint64_t drawn_ = 0;  // It becomes the copy's number once a mark has it.
+  std::optional<Mark> first_named_in_;
+};
+
+}  // namespace pageferry::fence
