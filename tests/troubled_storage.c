@@ -1,5 +1,6 @@
 /* While the file $TROUBLE_WHILE exists, the folder $STORAGE is as $TROUBLE says: "full",
- * "read-only", "failing", "without locks" or "hanging". */
+ * "read-only", "failing", "without locks", "hanging" or "frozen", where only writes hang. A call
+ * that hangs makes the file $TROUBLE_WHILE.met. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -28,12 +29,19 @@ static int is(const char* trouble, int error) {
   return 1;
 }
 
+static void hang_while(const char* trouble) {
+  char met[4096];
+  snprintf(met, sizeof met, "%s.met", getenv("TROUBLE_WHILE"));
+  for (; is(trouble, 0); usleep(10000)) close(creat(met, 0644));
+}
+
 static int cannot_read(void) {
-  while (is("hanging", 0)) usleep(10000);
+  hang_while("hanging");
   return is("failing", EIO);
 }
 
 static int cannot_write(void) {
+  hang_while("frozen");
   return cannot_read() || is("full", ENOSPC) || is("read-only", EROFS);
 }
 

@@ -121,8 +121,15 @@ Result<> Fence::take() {
 Result<> Fence::try_to_take() {
   ScopedLock lock(mutex_);
   Result<> taken = take_all();
+  if (Result<> wanted = check_not_given_up(); !wanted) taken = wanted;
   unlock_unheld();
   return taken;
+}
+
+Result<> Fence::check_not_given_up() {
+  if (!is_given_up_) return {};
+  if (state_ == State::kTaken) state_ = State::kStopped;
+  return fail(kRefused, "the VM was given up at its fence");
 }
 
 void Fence::let_go() {
@@ -142,9 +149,9 @@ Result<> Fence::start() {
 void Fence::handle_start() {
   for (;; std::this_thread::sleep_for(kBetweenTries)) {
     ScopedLock lock(mutex_);
-    const Result<> noted = note_run();
+    const bool is_over = !check_not_given_up() || note_run();
     unlock_unheld();
-    if (noted) return;
+    if (is_over) return;
   }
 }
 
@@ -184,15 +191,22 @@ Result<> Fence::look_at(Place& place) const {
   return seen.is_locked ? refuse_as_locked(place) : Result<>();
 }
 
-Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change) const {
+Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change,
+                       bool rehearses) const {
   PF_TRY(lock(place));
   const Mark found = PF_TRY(place.file.read());
   PF_TRY(learn(place, found));
   Mark mark = found;
   change(mark);
-  if (mark != found) PF_TRY(place.file.write(mark));
+  if (mark != found || (rehearses && place.entry.has_rival(found))) PF_TRY(place.file.write(mark));
   place.note(place.file.check_is_sound());
   return learn(place, mark);
+}
+
+// The mark is written back as it is. Storage whose writes hang then holds this copy up here, before
+// it has made the others stale anywhere.
+Result<> Fence::take_at(Place& place) const {
+  return update(place, [](Mark&) {}, /*rehearses=*/true);
 }
 
 Result<> Fence::note_run_at(Place& place) const {
@@ -240,7 +254,7 @@ Result<> Fence::look_at_all() {
 
 Result<> Fence::take_all() {
   if (state_ != State::kStopped) return {};
-  PF_TRY(at_each_place([this](Place& place) { return update(place, [](Mark&) {}); }));
+  PF_TRY(at_each_place([this](Place& place) { return take_at(place); }));
   state_ = State::kTaken;
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <span>
@@ -48,6 +49,8 @@ class Fence {
   // mark calls fresh waits for the lock, whose holder has not run the VM and may only be slow.
   Result<> take();
   void let_go();
+  // This copy will never start. It does not wait, and ends the waits of take() and handle_start().
+  void give_up() { is_given_up_ = true; }
   // take(), without that wait, and then makes every other copy stale. Call it no sooner than it
   // must be: a copy that dies after this takes the VM with it. It does nothing if the VM runs.
   Result<> start();
@@ -76,7 +79,9 @@ class Fence {
 
   // The steps. A lock that one takes is left to unlock_unheld().
   Result<> look_at(Place& place) const;
-  Result<> update(Place& place, const std::function<void(Mark&)>& change) const;
+  Result<> update(Place& place, const std::function<void(Mark&)>& change,
+                  bool rehearses = false) const;
+  Result<> take_at(Place& place) const;
   Result<> note_run_at(Place& place) const;
 
   Result<> lock(Place& place) const;
@@ -86,6 +91,7 @@ class Fence {
   Result<> refuse_as_locked(const Place& place) const;
 
   Result<> try_to_take();
+  Result<> check_not_given_up() PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
@@ -98,6 +104,7 @@ class Fence {
   const uint32_t vm_;
   const ImageLocks image_locks_;
   Synchronized<std::string> why_none_;
+  std::atomic<bool> is_given_up_ = false;
 
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);

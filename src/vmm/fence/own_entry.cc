@@ -24,6 +24,12 @@ bool OwnEntry::follow(const Mark& mark) {
   return entry->is_stale != 0;
 }
 
+bool OwnEntry::has_rival(const Mark& mark) const {
+  Mark after_a_run = mark;
+  make_others_stale(after_a_run);
+  return after_a_run != mark;
+}
+
 // An entry with a digest is left to whoever else has that state.
 void OwnEntry::note_pause(Mark& mark) {
   if (!is_in(mark) || copy_.digest != 0) add(mark, 0);
@@ -36,8 +42,12 @@ void OwnEntry::note_save(Mark& mark, uint64_t digest) {
 void OwnEntry::note_run(Mark& mark) {
   // Its source may keep no fence, and can still send the same state elsewhere.
   if (copy_.digest != 0) mark.note(vm_, copy_);
-  mark.make_stale_but(vm_, copy_.digest == 0 ? copy_.number : 0);
+  make_others_stale(mark);
   note_pause(mark);
+}
+
+void OwnEntry::make_others_stale(Mark& mark) const {
+  mark.make_stale_but(vm_, copy_.digest == 0 ? copy_.number : 0);
 }
 
 // A VMM's sandbox may deny random numbers, and the time does nearly as well.

@@ -20,6 +20,8 @@ class OwnEntry {
   // copied with an image shows none.
   bool follow(const Mark& mark);
   bool is_in(const Mark& mark) const { return mark.find(vm_, copy_) != nullptr; }
+  // Whether another copy could start, unless a run of this one is noted.
+  bool has_rival(const Mark& mark) const;
 
   // Each changes a mark that follow() has just seen. Writing it may fail, or only seem to.
   void note_pause(Mark& mark);
@@ -27,6 +29,7 @@ class OwnEntry {
   void note_run(Mark& mark);
 
  private:
+  void make_others_stale(Mark& mark) const;
   void add(Mark& mark, uint64_t digest);
 
   uint32_t vm_;

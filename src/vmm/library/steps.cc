@@ -6,9 +6,14 @@
 
 namespace pageferry::vmm {
 
+Result<> Steps::check_not_forbidden(const char* name) const {
+  if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
+  return {};
+}
+
 Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callback) {
   ScopedLock lock(mutex_);
-  if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
+  PF_TRY(check_not_forbidden(name));
   may_be_waiting_ = may_wait;
   lock.unlock();
   Instant began = now();
@@ -25,6 +30,7 @@ Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callb
 bool Steps::forbid() {
   ScopedLock lock(mutex_);
   forbidden_ = true;
+  fence_.give_up();
   return may_be_waiting_;
 }
 
@@ -88,17 +94,23 @@ Result<> Steps::resume(const std::function<void()>& before_callback) {
   if (incoming_ && !(loaded_ && *loaded_)) {
     return fail(Error::Kind::kRefused, "the VMM has not loaded a VM, so it has none to resume");
   }
-  Result<> taken;
+  Result<> passed;
   PF_TRY(run_unless_forbidden("resume", true, [&] {  // Storage can hang just as memory can.
-    taken = fence_.take();
-    if (!taken) return 0;
-    saved_.reset();  // Even a resume that fails may have let the VM move on.
-    before_callback();
-    return callbacks_.resume(context_);
+    passed = pass_fence(before_callback);
+    return passed ? callbacks_.resume(context_) : 0;
   }));
-  PF_TRY(taken);
+  PF_TRY(passed);
   running_ = true;
   return {};
+}
+
+// The VM may be given up while this waits for the storage.
+Result<> Steps::pass_fence(const std::function<void()>& before_callback) {
+  PF_TRY(fence_.take());
+  saved_.reset();  // Even a resume that fails may have let the VM move on.
+  before_callback();
+  ScopedLock lock(mutex_);
+  return check_not_forbidden("resume");
 }
 
 }  // namespace pageferry::vmm

@@ -54,6 +54,8 @@ class Steps {
   Result<Fd> pause_and_save(LedgerNotes& notes);
   void note_when_stopped();
   Result<> read_and_load(const Fd& state);
+  Result<> check_not_forbidden(const char* name) const PF_REQUIRES(mutex_);
+  Result<> pass_fence(const std::function<void()>& before_callback);
   Result<> run_unless_forbidden(const char* name, bool may_wait, auto callback);
 
   const pageferry_callbacks callbacks_;

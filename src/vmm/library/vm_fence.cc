@@ -67,4 +67,8 @@ void VmFence::will_run() {
   if (fence_) retry_if_short([this] { fence_->handle_start(); });
 }
 
+void VmFence::give_up() {
+  if (fence_) fence_->give_up();
+}
+
 }  // namespace pageferry::vmm

@@ -23,6 +23,7 @@ class VmFence {
   Result<> before_load(std::span<const std::byte> state);
   Result<> take();
   void will_run();
+  void give_up();
 
  private:
   Result<> use(auto step);
