@@ -42,6 +42,19 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
       this, INT_MIN);
 }
 
+Result<> RunFence::take_for_opening_disks() {
+  auto* add_notifier = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
+  if (add_notifier == nullptr) return {};  // The gate refuses such a QEMU.
+  machine_built_.fence = this;
+  machine_built_.notify = [](Notifier* notifier, void*) {
+    MemoryPatience patience;
+    static_cast<MachineBuilt*>(notifier)->fence->let_go();
+    return 0;
+  };
+  add_notifier(&machine_built_);
+  return catching([this] { return take(); });
+}
+
 void RunFence::find_disks() {
   std::vector<std::string> disks;
   {

@@ -18,6 +18,10 @@ class RunFence final : public fence::Fence {
   // Make it before main(), and before the gate is installed.
   RunFence(Gate& gate, std::string name, uint64_t ticket);
 
+  // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
+  // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.
+  Result<> take_for_opening_disks();
+
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
   // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
@@ -38,6 +42,10 @@ class RunFence final : public fence::Fence {
   void* (*make_arguments_)() = link_("qdict_new");
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
+
+  struct MachineBuilt : Notifier {
+    RunFence* fence = nullptr;
+  } machine_built_;
 
   Gate& gate_;
   const Exports qemu_;

@@ -1,0 +1,37 @@
+"""A boot that the fence refuses has not opened the disks, which QEMU might have "repaired"."""
+
+import subprocess
+
+import pytest
+import test_qemu_fence_stops
+from counting import Counting
+
+pytestmark = pytest.mark.heavy
+directory = test_qemu_fence_stops.directory
+DIRTY_BYTE = 79  # Of a qcow2's header. With lazy refcounts it is set while the image is in use.
+
+
+def make_look_in_use(image):
+    with open(image, "r+b") as file:
+        file.seek(DIRTY_BYTE)
+        file.write(b"\1")
+    return image.read_bytes()
+
+
+def create(image):
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", image, "1M"], check=True)
+    return image
+
+
+def test_under_pageferry_run(rig, a, b, qemu, directory):
+    image = create(rig.directory / "disk.qcow2")
+    options = "-drive", f"file={image},if=virtio,file.locking=off"
+    standing_by = Counting(rig, b, qemu, *options, "-S")
+    (vm := Counting(rig, a, qemu, *options)).await_counting()
+    standing_by.process.kill()
+    standing_by.process.wait()
+    before = make_look_in_use(image)
+    assert standing_by.start_again().wait() == 5
+    assert "would run twice" in standing_by.log.read_text()
+    assert image.read_bytes() == before
+    vm.await_counting()
