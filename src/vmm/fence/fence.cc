@@ -168,6 +168,25 @@ void Fence::handle_stop() {
   unlock_unheld();
 }
 
+bool Fence::lend_images() {
+  ScopedLock lock(mutex_);
+  lends_images_ |= !is_given_up_ && std::ranges::any_of(places_, [](const Place& place) {
+    return place.file.kind() == Kind::kImage && place.file.is_open();
+  });
+  unlock_unheld();
+  return lends_images_;
+}
+
+void Fence::reclaim_images(bool started) {
+  ScopedLock lock(mutex_);
+  lends_images_ = false;
+  if (!started) state_ = State::kStopped;
+  for (Place& place : places_) {
+    if (holds(place) && !place.file.is_open()) place.note(place.file.lock(vm_));
+  }
+  unlock_unheld();
+}
+
 void Fence::handle_plug() {
   ScopedLock lock(mutex_);
   if (state_ == State::kRunning) note_run_where_missing();
@@ -194,6 +213,7 @@ Result<> Fence::look_at(Place& place) const {
 Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change,
                        bool rehearses) const {
   PF_TRY(lock(place));
+  const MarkFile::Turn turn = PF_TRY(place.file.await_turn());
   const Mark found = PF_TRY(place.file.read());
   PF_TRY(learn(place, found));
   Mark mark = found;
@@ -277,6 +297,7 @@ void Fence::note_run_where_missing() {
 
 // A VMM that locks its images itself may unplug one, whose file must not stay open.
 bool Fence::holds(const Place& place) const {
+  if (lends_images_ && place.file.kind() == Kind::kImage) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs;
 }

@@ -59,6 +59,11 @@ class Fence {
   // The same for a VM that runs already, whoever holds the lock.
   void handle_boot();
   void handle_stop();
+  // For a VMM that locks whole images itself, in whose way our locks are. The first lets go of
+  // those until the second, and returns whether there were any. If the second finds that the VM has
+  // not `started`, the next start is checked anew.
+  bool lend_images();
+  void reclaim_images(bool started);
   // Call it after set_disks() has added one. A VM that stands still marks that as it starts.
   void handle_plug();
 
@@ -109,6 +114,7 @@ class Fence {
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
+  bool lends_images_ PF_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pageferry::fence

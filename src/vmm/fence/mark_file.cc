@@ -16,6 +16,8 @@ namespace {
 
 // Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
 constexpr off_t kFirstLockedByte = off_t{1} << 62;
+constexpr off_t kTurnsByte = kFirstLockedByte - 2;
+constexpr Duration kPatienceForTurn = 10s;
 // A VMM that does not go on to run the VM holds the lock for a few round trips.
 constexpr Duration kPatienceForLock = 200ms;
 
@@ -23,14 +25,21 @@ struct flock lock_of(int type, off_t byte) {
   return {.l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
 }
 
-// The first byte of a lock that is in the way of the VM's, if any. One that begins lower than ours
-// is that of a VMM which locks whole images. That may be this one, and it keeps others off by
+// The first byte of a lock that is in the way of one of ours, if any. One that begins lower than
+// ours is that of a VMM which locks whole images. That may be this one, and it keeps others off by
 // itself.
-std::optional<off_t> find_lock(const Fd& file, uint32_t vm) {
-  struct flock other = lock_of(F_WRLCK, kFirstLockedByte + vm);
+std::optional<off_t> find_lock(const Fd& file, off_t byte) {
+  struct flock other = lock_of(F_WRLCK, byte);
   if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};
   return other.l_start;
 }
+
+bool set_lock(const Fd& file, int type, off_t byte) {
+  struct flock lock = lock_of(type, byte);
+  return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
+}
+
+bool is_conflict(int error) { return error == EAGAIN || error == EACCES; }
 
 bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
 
@@ -70,9 +79,10 @@ Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
   MarkFile unlocked(kind_, path_);
   unlocked.file_ = PF_TRY(open());
   // Any lock empties an NFS client's cache, and this one is in nobody's way.
-  struct flock idle = lock_of(F_RDLCK, kFirstLockedByte - 1);
-  ::fcntl(unlocked.file_.get(), F_OFD_SETLK, &idle);
-  auto is_locked = [&] { return find_lock(unlocked.file_, vm) >= kFirstLockedByte; };
+  set_lock(unlocked.file_, F_RDLCK, kFirstLockedByte - 1);
+  auto is_locked = [&] {
+    return find_lock(unlocked.file_, kFirstLockedByte + vm) >= kFirstLockedByte;
+  };
   Look found{.is_locked = is_locked()};
   for (Instant deadline = now() + kPatienceForLock; found.is_locked && now() < deadline;) {
     std::this_thread::sleep_for(1ms);
@@ -88,14 +98,15 @@ Result<> MarkFile::lock(uint32_t vm) {
     return {};
   unlock();
   Fd file = PF_TRY(open());
-  struct flock lock = lock_of(is_writable(file) ? F_WRLCK : F_RDLCK, kFirstLockedByte + vm);
+  const off_t byte = kFirstLockedByte + vm;
+  const int type = is_writable(file) ? F_WRLCK : F_RDLCK;
   locking_ = {};
-  for (Instant deadline = now() + kPatienceForLock; ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0;) {
-    if (errno != EAGAIN && errno != EACCES) {
+  for (Instant deadline = now() + kPatienceForLock; !set_lock(file, type, byte);) {
+    if (!is_conflict(errno)) {
       locking_ = fail_errno("locking {}", path_);
       break;
     }
-    if (find_lock(file, vm).value_or(kFirstLockedByte) < kFirstLockedByte) break;
+    if (find_lock(file, byte).value_or(kFirstLockedByte) < kFirstLockedByte) break;
     if (now() >= deadline) return fail(Error::Kind::kRefused, "it is locked");
     std::this_thread::sleep_for(1ms);
   }
@@ -108,6 +119,20 @@ void MarkFile::unlock() {
   struct flock all{.l_type = F_UNLCK, .l_whence = SEEK_SET};
   if (file_) ::fcntl(file_.get(), F_OFD_SETLK, &all);
   file_ = {};
+}
+
+Result<MarkFile::Turn> MarkFile::await_turn() const {
+  Turn turn(nullptr, [](const Fd* file) { set_lock(*file, F_UNLCK, kTurnsByte); });
+  if (kind_ != Kind::kImage) return turn;
+  for (Instant deadline = now() + kPatienceForTurn; !set_lock(file_, F_WRLCK, kTurnsByte);) {
+    if (!is_conflict(errno) || find_lock(file_, kTurnsByte).value_or(kTurnsByte) < kTurnsByte)
+      return turn;
+    if (now() >= deadline)
+      return fail(Error::Kind::kPending, "another VM's VMM is still writing the mark of {}", path_);
+    std::this_thread::sleep_for(1ms);
+  }
+  turn.reset(&file_);
+  return turn;
 }
 
 Result<Mark> MarkFile::read() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "os/fd.h"
@@ -36,8 +37,14 @@ class MarkFile {
   // error is kRefused only if another holds that lock. Where there are no locks, it goes without.
   Result<> lock(uint32_t vm);
   void unlock();
+  bool is_open() const { return static_cast<bool>(file_); }
 
-  // These need the lock.
+  // The rest need that lock.
+
+  // VMs that share an image share its mark, and take turns from reading it to writing it back.
+  using Turn = std::unique_ptr<const Fd, void (*)(const Fd*)>;
+  Result<Turn> await_turn() const;
+
   Result<Mark> read() const;
   Result<> write(const Mark& mark) const;
   // Whether it could be locked, and opened for writing.

@@ -97,7 +97,7 @@ Result<> Steps::resume(const std::function<void()>& before_callback) {
   Result<> passed;
   PF_TRY(run_unless_forbidden("resume", true, [&] {  // Storage can hang just as memory can.
     passed = pass_fence(before_callback);
-    return passed ? callbacks_.resume(context_) : 0;
+    return passed ? fence_.resume() : 0;
   }));
   PF_TRY(passed);
   running_ = true;

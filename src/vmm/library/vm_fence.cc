@@ -67,6 +67,16 @@ void VmFence::will_run() {
   if (fence_) retry_if_short([this] { fence_->handle_start(); });
 }
 
+// A VMM that locks a whole image fails on our lock. Nothing tells beforehand whether it is one.
+int VmFence::resume() {
+  int status = options_.callbacks.resume(options_.context);
+  if (status == 0 || !fence_ || !retry_if_short([this] { return fence_->lend_images(); }))
+    return status;
+  status = options_.callbacks.resume(options_.context);
+  retry_if_short([&] { fence_->reclaim_images(status == 0); });
+  return status;
+}
+
 void VmFence::give_up() {
   if (fence_) fence_->give_up();
 }

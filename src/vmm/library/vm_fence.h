@@ -24,6 +24,8 @@ class VmFence {
   Result<> take();
   void will_run();
   void give_up();
+  // Calls the VMM's `resume`, and returns its status.
+  int resume();
 
  private:
   Result<> use(auto step);
