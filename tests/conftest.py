@@ -5,6 +5,7 @@ import re
 import subprocess
 
 import pytest
+from checks import machine
 from database import why_no_kvm
 from qemu import versions
 from relay import Relay
@@ -86,6 +87,12 @@ def qemu(request, rig):
         return versions.program(request.param, rig.programs)
     except versions.NoSuchQemu as error:
         pytest.skip(str(error))
+
+
+@pytest.fixture
+def realtime_cores():
+    """For a test that pins realtime threads. Under ./dev test, no other test does so on these."""
+    return machine.realtime_cores()
 
 
 @pytest.fixture

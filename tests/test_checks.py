@@ -5,14 +5,17 @@ import os
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from checks import ROOT, ctest, plan
 from checks.costs import Costs, make_table
 from checks.job import Cost, Job, Lane, read_result
-from checks.machine import Machine
+from checks.machine import Machine, realtime_cores
 from checks.report import Report
-from rig import procfs
+from checks.steal import Gate
+from rig import procfs, wait_until
 
 LARGE, SMALL = Machine(list(range(32)), 120), Machine([0, 1], 22)
 # In a process of its own, since the queue adopts and ends all descendants of its process.
@@ -118,13 +121,72 @@ def test_a_job_that_is_chosen_brings_what_it_needs():
 def test_a_test_that_needs_its_own_cores_waits_for_all_other_lanes():
     jobs = [shell(lane.value, "", lane=lane) for lane in Lane] + [shell("twin", "", lane=Lane.OWN)]
     awaited = {job.name: LARGE.awaited_by(job, jobs) for job in jobs}
-    assert awaited == dict(shared=[], idle=[], own=["shared", "idle"], twin=["shared", "idle"])
+    others = ["shared", "realtime", "idle"]
+    assert awaited == dict(shared=[], idle=[], realtime=["shared"], own=others, twin=others)
     assert LARGE.seats()[Lane.OWN] == 10
+
+
+def test_realtime_tests_that_run_at_once_share_no_cores(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: LARGE.cores)
+    taken = []
+    for seat in range(LARGE.seats()[Lane.REALTIME]):
+        monkeypatch.setenv("CTEST_RESOURCE_GROUP_0_REALTIME", f"id:{seat},slots:1")
+        taken += realtime_cores()
+    assert sorted(taken) == list(range(8, 32))
+
+
+def test_idle_jobs_take_seats_for_their_threads():
+    seats = {job.name: LARGE.seats_of(job)[1] for job in plan.chores()}
+    assert (seats["model"], seats["lint/cpp"]) == (8, LARGE.seats()[Lane.IDLE])
+
+
+@pytest.mark.parametrize(
+    "script, width, code",
+    [
+        ("while :; do :; done", 1, None),
+        ("sleep 600", 1, None),
+        ("timeout 4 sh -c 'while :; do :; done'; exit 7", 100, 7),
+    ],
+    ids=["spins", "sleeps", "gets a hundredth of its cores"],
+)
+def test_idle_work_is_ended_by_its_own_time(script, width, code):
+    program = "import subprocess, sys; from checks.family import Family; "
+    program += f"print(Family().run(lambda: subprocess.Popen(sys.argv[1:]), 2, {width}, 0).code)"
+    command = [sys.executable, "-c", program, "sh", "-c", script]
+    assert subprocess.check_output(command, cwd=ROOT / "lab", text=True) == f"{code}\n"
+
+
+def test_no_test_begins_while_cores_are_stolen_until_the_run_has_waited_enough(tmp_path):
+    def holds_tests(steal, seconds, age_s=0):
+        gate.hear_of(steal, seconds, age_s)
+        return subprocess.call(["flock", "--nonblock", "--shared", tmp_path, "true"]) != 0
+
+    gate = Gate(tmp_path)
+    assert not holds_tests(0.05, 1)
+    assert holds_tests(0.5, 1) and holds_tests(0.5, 1000)
+    assert not holds_tests(0.05, 1)
+    assert not holds_tests(0.5, 1, age_s=3600)
+    assert holds_tests(0.5, 1) and not holds_tests(0.5, 1000)
+
+
+def test_a_job_waits_at_that_gate_and_its_failure_begins_with_the_cause(tmp_path):
+    (gate := Gate(tmp_path)).hear_of(0.5, 1, 0)
+    jobs = [shell("test", "seq 500; echo 'E   Boom'; seq 500; false")]
+    with ThreadPoolExecutor() as threads:
+        done = threads.submit(run, jobs, tmp_path)
+        try:
+            waiter = rf"-> FLOCK .*:{tmp_path.stat().st_ino} "
+            wait_until(lambda: re.search(waiter, Path("/proc/locks").read_text()), "it to wait")
+            assert not (tmp_path / "test/log").exists()
+        finally:
+            gate.hear_of(0, 1, 0)
+    first = r"sec\nE   Boom\nIt exited with 1.\nIt took \d+ s and \d+ s of CPU, at \d+% steal.\n1\n"
+    assert re.search(first, done.result().stdout)
 
 
 def test_only_idle_work_gives_way():
     prefixes = {lane: LARGE.prefix(shell("", "", lane=lane)) for lane in Lane}
-    assert prefixes == dict(shared=[], own=[], idle=["chrt", "--idle", "0"])
+    assert prefixes == dict(shared=[], own=[], realtime=[], idle=["chrt", "--idle", "0"])
 
 
 @pytest.mark.parametrize("machine", [LARGE, SMALL, Machine([0], 1), LARGE._replace(gib=4)])

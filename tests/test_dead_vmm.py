@@ -78,9 +78,9 @@ def test_a_state_that_the_vmm_sent_before_it_died_still_counts(rig, a, b, stalle
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("point", ["pause", "loaded"])
-def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, point):
+def test_a_timeout_does_not_keep_a_vm_for_a_vmm_that_has_died(rig, b, realtime_cores, point):
     """As on a real host, the thread with the timeouts is a realtime one, and the VMM's is not."""
-    core = str(min(os.sched_getaffinity(0)))
+    core = str(realtime_cores[0])
     settings = {"migration.pause_timeout": "10s", "threads.realtime": True, "threads.cpus": core}
     a = rig.host("a", settings)
     with Staged(rig, a, b) as move:

@@ -24,11 +24,11 @@ from wire import CHUNK, Chunk, Hello, Lane, Reject, Request, Stage, StatePart, S
 
 pytestmark = pytest.mark.usefixtures("posing_as_a_peer")
 
-# The worst case for a neighbour: lanes keep their cores as long as they like, and outnumber them.
-FEW_CORES = {
-    "threads.realtime": True,
-    "threads.cpus": ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:])),
-}
+
+@pytest.fixture
+def few_cores(realtime_cores):
+    """The worst case for a neighbour: lanes keep their cores at will, and outnumber them."""
+    return {"threads.realtime": True, "threads.cpus": ",".join(map(str, realtime_cores))}
 
 
 @contextlib.contextmanager
@@ -121,8 +121,8 @@ def begin_as(certificate, vm, host, lanes):
     return opened
 
 
-def test_a_source_that_floods_and_never_reads_stops_no_other(rig, a):
-    b = rig.host("b", FEW_CORES)
+def test_a_source_that_floods_and_never_reads_stops_no_other(rig, a, few_cores):
+    b = rig.host("b", few_cores)
     lanes = begin_as(rig.certificate("c"), rig.vm(SMALL), b, lanes=16)
     # These cost the sender next to nothing, and the destination a chunk's worth of writing.
     zeros = (Chunk(1, chunk, data=0, zeros=wire.ALL_BLOCKS) for chunk in range(CHUNKS))
@@ -131,9 +131,9 @@ def test_a_source_that_floods_and_never_reads_stops_no_other(rig, a):
         move(rig.vm(SMALL_STORM), a, b, precopy_passes=1)
 
 
-def test_a_source_that_floods_many_migrations_stops_no_other(rig, a):
+def test_a_source_that_floods_many_migrations_stops_no_other(rig, a, few_cores):
     # These lanes share no lock, so they never have to wait for one another.
-    b, certificate = rig.host("b", FEW_CORES), rig.certificate("c")
+    b, certificate = rig.host("b", few_cores), rig.certificate("c")
     lanes = []
     for number in range(1, 11):
         vmm = FakeVmm(bytes(CHUNK), f"flooded{number}", incoming=True)
@@ -158,8 +158,8 @@ def test_a_source_that_sends_a_state_on_every_lane_is_given_room_for_one(rig, a,
         move(rig.vm(SMALL), a, b)
 
 
-def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, b):
-    a, vm = rig.host("a", FEW_CORES), rig.vm(spec("64MiB", "4KiB"))
+def test_a_destination_that_floods_requests_and_never_reads_stops_no_other(rig, b, few_cores):
+    a, vm = rig.host("a", few_cores), rig.vm(spec("64MiB", "4KiB"))
     guest = vm.boot(a)
     with fake_destination() as (server, endpoint):
         a.migrate(vm.name, endpoint, precopy_passes=0)

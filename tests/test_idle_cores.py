@@ -40,11 +40,11 @@ def test_cores_are_kept_awake_in_postcopy_while_the_peer_is_in_reach(rig):
     )
 
 
-def test_passes_that_find_nothing_leave_the_only_core_to_others(rig):
+def test_passes_that_find_nothing_leave_the_only_core_to_others(rig, realtime_cores):
     """Precopy follows these writers for a lap, which a thread of ordinary priority has to end."""
     # A sanitizer's own locks spin, so at realtime priority on one core they never come free.
     realtime = PROGRAMS.parent.name == "release"
-    core = str(max(os.sched_getaffinity(0)))
+    core = str(realtime_cores[-1])
     a = rig.host("a", {"threads.cpus": core, "threads.realtime": realtime, "link.rate": "1Gbit"})
     b = rig.host("b")
     writers = dict(vcpus=4, pattern="sequential", record="64KiB", write_fraction=1, ops_per_s=3000)

@@ -15,8 +15,8 @@ CUTS = 300
 
 @pytest.mark.heavy
 @pytest.mark.parametrize("cores", [1, 2])
-def test_lanes_that_connect_again_do_not_hang_a_realtime_agent(rig, b, cores):
-    usable = sorted(os.sched_getaffinity(0))
+def test_lanes_that_connect_again_do_not_hang_a_realtime_agent(rig, b, realtime_cores, cores):
+    usable = realtime_cores
     if len(usable) <= cores or os.cpu_count() < 2 * cores:
         pytest.skip("the agent would have no cores of its own")
     cpus = ",".join(map(str, usable[-cores:] if cores == 1 else usable[-cores - 1 : -1]))

@@ -14,7 +14,7 @@ from pathlib import Path
 from rig import hugepages, run_tool
 from rig.units import GiB, MiB
 
-from . import ROOT, ctest, plan
+from . import ROOT, ctest, plan, steal
 from .costs import TABLE, Costs, make_table
 from .job import Job
 from .machine import Machine
@@ -82,12 +82,15 @@ def main() -> bool:
         if machine.has_lanes and not words and not options.only:
             for page_bytes, size in _HUGE_BYTES.items():
                 hugepages.stock(page_bytes, size // page_bytes)
-        has_passed = ctest.run(jobs, machine, folder)
+        with steal.Gate(folder) as gate:
+            has_passed = ctest.run(jobs, machine, folder)
     finally:
         hugepages.release()
 
     report = Report(jobs, folder)
     print("", *report.times(), f"Each job's times are in {report.write_times()}", "", sep="\n")
+    if gate.closed_s:
+        print(f"No test began for {gate.closed_s:.0f} s, while the machine's host took its cores.")
     for line in report.findings():
         print(line)
     (folder / TABLE.name).write_text(make_table(report.costs()))

@@ -20,7 +20,7 @@ class Costs:
         self._costs = {name: Cost(float(seconds), float(cores)) for seconds, cores, name in rows}
 
     def of(self, name: str, unknown: Cost) -> Cost:
-        """`name` is a job's without its build, or the id of a system test."""
+        """`name` is a job's or a system test's. Only a sanitizer's build stands before it."""
         function = name.partition("[")[0]
         return self._costs.get(function) or self._costs.get(_file(name)) or unknown
 

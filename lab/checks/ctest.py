@@ -9,7 +9,7 @@ import threading
 from pathlib import Path
 
 from .family import Family
-from .job import Job
+from .job import Job, Lane
 from .machine import Machine
 
 
@@ -31,7 +31,7 @@ def _declare(job: Job, machine: Machine, names: set[str], folder: Path) -> str:
         FIXTURES_REQUIRED=";".join(name for name in job.needs if name in names),
         DEPENDS=";".join(name for name in job.after if name in names),
     )
-    command = [sys.executable, "-S", "-m", "checks.perform", folder]
+    command = [sys.executable, "-S", "-m", "checks.perform", folder / job.name, folder]
     words = " ".join(f"[==[{word}]==]" for word in [job.name, *command])
     pairs = " ".join(f'{key} "{value}"' for key, value in properties.items() if value)
     return f"add_test({words})\nset_tests_properties([==[{job.name}]==] PROPERTIES {pairs})\n"
@@ -49,9 +49,11 @@ def _write(jobs: list[Job], machine: Machine, folder: Path) -> None:
         for name, text in {"job.json": json.dumps(placed), **job.files}.items():
             (own / name).write_text(text)
         ordered = job._replace(after=tuple(machine.awaited_by(job, jobs)))
-        declarations.append(_declare(ordered, machine, names, own))
+        declarations.append(_declare(ordered, machine, names, folder))
     (folder / "CTestTestfile.cmake").write_text("".join(declarations))
     lanes = {lane: [dict(id="0", slots=seats)] for lane, seats in machine.seats().items()}
+    if seats := machine.seats().get(Lane.REALTIME):  # Each stands for other cores.
+        lanes[Lane.REALTIME] = [dict(id=str(seat), slots=1) for seat in range(seats)]
     spec = dict(version=dict(major=1, minor=0), local=[lanes])
     (folder / "lanes.json").write_text(json.dumps(spec))
 

@@ -43,26 +43,38 @@ class Family:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
         self._codes: dict[int, int] = {}
         self._ticks: dict[int, int] = {}
+        self._asleep_s = 0.0
 
     def run(
-        self, start: Callable[[], "subprocess.Popen[bytes]"], limit_s: float, grace_s: float = 10
+        self,
+        start: Callable[[], "subprocess.Popen[bytes]"],
+        limit_s: float,
+        idle_width: int = 0,
+        grace_s: float = 10,
     ) -> Ending:
-        """The grace is for a rig's janitor, which outlives its rig to give huge pages back."""
-        first = start()
+        """Work that gives way to all other runs `idle_width` threads, and its waits for a core do
+        not count. The grace is for a rig's janitor, which outlives its rig to give pages back."""
+
+        def own_time() -> float:
+            return self._cpu_seconds() / idle_width + self._asleep_s
+
+        first, clock = start(), own_time if idle_width else time.monotonic
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
         try:
-            self._wait(lambda: self._reap() and first.pid not in self._codes, limit_s)
+            self._wait(lambda: self._reap() and first.pid not in self._codes, limit_s, clock)
         finally:
             code = self._codes.get(first.pid)
             if code is None:
                 os.kill(first.pid, signal.SIGKILL)
-            self._wait(self._reap, grace_s)
+            self._wait(self._reap, grace_s, time.monotonic)
             strays = self._kill_all()
         return Ending(code, self._cpu_seconds(), strays)
 
-    def _wait(self, goes_on: Callable[[], bool], limit_s: float) -> None:
-        deadline = time.monotonic() + limit_s
-        while goes_on() and time.monotonic() < deadline:
+    def _wait(
+        self, goes_on: Callable[[], bool], limit_s: float, clock: Callable[[], float]
+    ) -> None:
+        deadline = clock() + limit_s
+        while goes_on() and clock() < deadline:
             if not signal.sigtimedwait([signal.SIGCHLD], _SAMPLE_EVERY_S):
                 self._sample()
 
@@ -86,9 +98,13 @@ class Family:
         return sorted(names.values())
 
     def _sample(self) -> None:
+        before, wants_a_core = dict(self._ticks), False
         for pid in _descendants(os.getpid()):
             if fields := _read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split():
                 self._ticks[pid] = int(fields[11]) + int(fields[12])
+                wants_a_core |= fields[0] == "R"
+        if self._ticks == before and not wants_a_core:
+            self._asleep_s += _SAMPLE_EVERY_S
 
     def _cpu_seconds(self) -> float:
         """The kernel's sum lacks what dies with a PID namespace, and samples lack what is brief."""

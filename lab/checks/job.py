@@ -11,6 +11,7 @@ class Lane(enum.StrEnum):
 
     SHARED = "shared"
     OWN = "own"  # For tests that fail if their threads have to wait for a core.
+    REALTIME = "realtime"  # For tests that keep realtime threads to certain cores.
     IDLE = "idle"  # For work that no clock judges.
 
 
@@ -35,6 +36,7 @@ class Job(NamedTuple):
     forbidden: str = ""  # It fails if its output has this text.
     compiles: bool = False  # It takes all the cores that it can get, and needs no root.
     is_favoured: bool = False  # In the idle lane, its threads go before those of the others.
+    width: int = 1  # In the idle lane, how many threads it runs at once, unless it compiles.
 
 
 class Result(NamedTuple):
@@ -42,6 +44,7 @@ class Result(NamedTuple):
     began: float
     seconds: float
     cpu_seconds: float
+    steal: float  # The share of all cores' time that the machine's host took meanwhile.
     strays: list[str]  # Processes that outlived it, and were killed.
     repeats: list[str]  # The commands that repeat what failed.
 

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from typing import NamedTuple
 
 from .job import Job, Lane
@@ -10,13 +11,24 @@ from .job import Job, Lane
 _LEAST_CORES_FOR_LANES = 24
 # A job of the own lane keeps about half a core busy, and has three.
 _CORES_FOR_AN_OWN_JOB = 3
-_IDLE_JOBS_AT_ONCE = 8
+_CORES_FOR_A_REALTIME_JOB = 8
 # In the shared lane, a job takes seats for the cores that it keeps busy.
 _SEATS_PER_CORE = 4
-_MOST_CORES_OF_A_JOB = 4
+# What a job of another lane counts as, on a machine without lanes.
+_CORES_OF_ANOTHER_JOB = 4
 # Tests work in bursts, so a part of the cores is left to the idle lane.
 _BUSY_SHARE = 0.5
 _GIB_PER_JOB = 3
+# Even idle work on other cores can hold up the threads of a test that needs its own.
+_GOES_AFTER = {Lane.REALTIME: {Lane.SHARED}, Lane.OWN: {Lane.SHARED, Lane.IDLE, Lane.REALTIME}}
+
+
+def realtime_cores() -> list[int]:
+    """The cores on which no other job of the queue pins realtime threads."""
+    seat = re.match(r"id:(\d+)", os.getenv("CTEST_RESOURCE_GROUP_0_REALTIME", ""))
+    cores = sorted(os.sched_getaffinity(0))
+    end = len(cores) - _CORES_FOR_A_REALTIME_JOB * (int(seat[1]) if seat else 0)
+    return cores[:end][-_CORES_FOR_A_REALTIME_JOB:]
 
 
 class Machine(NamedTuple):
@@ -37,19 +49,27 @@ class Machine(NamedTuple):
         by_memory = max(1, self.gib // _GIB_PER_JOB) * self._least_seats()
         shared = {Lane.SHARED: min(int(cores * _SEATS_PER_CORE), by_memory)}
         own = min(len(self.cores) // _CORES_FOR_AN_OWN_JOB, max(1, self.gib // _GIB_PER_JOB))
-        return shared | {Lane.OWN: own, Lane.IDLE: _IDLE_JOBS_AT_ONCE} if self.has_lanes else shared
+        # The rest of those tests' processes need cores too.
+        realtime = min(len(self.cores) // _CORES_FOR_A_REALTIME_JOB - 1, own)
+        others = {Lane.OWN: own, Lane.REALTIME: realtime, Lane.IDLE: len(self.cores)}
+        return shared | others if self.has_lanes else shared
 
     def awaited_by(self, job: Job, jobs: list[Job]) -> list[str]:
-        """The own lane goes last. Even idle work on other cores can hold its threads up."""
-        is_last = self.has_lanes and job.lane == Lane.OWN
-        return [*job.after, *(other.name for other in jobs if is_last and other.lane != Lane.OWN)]
+        lanes = _GOES_AFTER.get(job.lane, set()) if self.has_lanes else set()
+        return [*job.after, *(other.name for other in jobs if other.lane in lanes)]
 
     def seats_of(self, job: Job) -> tuple[Lane, int]:
-        most = min(_MOST_CORES_OF_A_JOB * _SEATS_PER_CORE, self.seats()[Lane.SHARED])
-        if job.lane != Lane.SHARED:
-            return (job.lane, 1) if self.has_lanes else (Lane.SHARED, most)
-        seats = math.ceil(job.cost.cores * _SEATS_PER_CORE - 0.5)
-        return job.lane, min(max(seats, self._least_seats()), most)
+        lane = job.lane if self.has_lanes else Lane.SHARED
+        most = self.seats()[lane]
+        if lane != job.lane:
+            seats = most if job.lane == Lane.REALTIME else _CORES_OF_ANOTHER_JOB * _SEATS_PER_CORE
+        elif lane == Lane.SHARED:
+            seats = max(math.ceil(job.cost.cores * _SEATS_PER_CORE - 0.5), self._least_seats())
+        elif lane == Lane.IDLE:
+            seats = most if job.compiles else job.width
+        else:
+            seats = max(1, round(job.cost.cores)) if lane == Lane.OWN else 1
+        return lane, min(seats, most)
 
     def prefix(self, job: Job) -> list[str]:
         """The command that gives a job its priority."""

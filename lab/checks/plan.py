@@ -23,7 +23,10 @@ RELEASED = "released/build"
 # A job's start costs about a second, and the last jobs leave the other cores with nothing to do.
 _JOB_S = 40
 _QUICK_S_PER_FILE = 20
-_SANITIZER_SLOWDOWN = 1.4  # Both of the time, and of the cores that are busy for that time.
+# Both of the time and of the busy cores, for a job that has yet to be measured under a sanitizer.
+_SANITIZER_SLOWDOWN = 1.4
+_MODEL_SEARCHES = 8  # As many as lab/model/check.sh runs at once.
+_LANES = {"realtime_cores": Lane.REALTIME, "own_cores": Lane.OWN}
 _PYTEST = [sys.executable, "-m", "pytest", "-p", "checks.plugin"]
 _DEV = str(ROOT / "dev")
 
@@ -47,13 +50,15 @@ class Build(NamedTuple):
     def variables(self) -> dict[str, str]:
         return dict(SANITIZE=self.sanitize, PAGEFERRY_BIN=str(self.folder / "bin"))
 
-    @property
-    def slowdown(self) -> float:
-        return _SANITIZER_SLOWDOWN if self.sanitize else 1
+    def cost_of(self, name: str, costs: Costs, unknown: Cost) -> Cost:
+        plain = costs.of(name, unknown)
+        if not self.sanitize:
+            return plain
+        guess = Cost(plain.seconds * _SANITIZER_SLOWDOWN, plain.cores * _SANITIZER_SLOWDOWN)
+        return costs.of(f"{self.name}/{name}", guess)
 
     def job(self, name: str, command: list[str], repeat: str, cost: Cost) -> Job:
         """A job that uses this build's programs."""
-        cost = Cost(cost.seconds * self.slowdown, cost.cores * self.slowdown)
         job = Job(f"{self.name}/{name}", command, f"{self.dev} {repeat}", cost)
         return job._replace(variables=self.variables, needs=(f"{self.name}/build",))
 
@@ -69,7 +74,9 @@ def _chore(name: str, words: str, cost: Cost) -> Job:
 
 def _simulated(job: Job, has_long_seeds: bool) -> Job:
     """Its time is virtual, but the simulator takes a seed that lasts five minutes for hung."""
-    return job._replace(lane=Lane.IDLE, after=_AWAITED, is_favoured=has_long_seeds)
+    return job._replace(
+        lane=Lane.IDLE, after=_AWAITED, is_favoured=has_long_seeds, width=soak.CORES_PER_RUN
+    )
 
 
 def builds(wanted: Sequence[Build]) -> Iterator[Job]:
@@ -83,7 +90,7 @@ def builds(wanted: Sequence[Build]) -> Iterator[Job]:
 
 
 def chores() -> Iterator[Job]:
-    yield _chore("model", "model", Cost(400, 1))._replace(is_favoured=True)
+    yield _chore("model", "model", Cost(400, 1))._replace(is_favoured=True, width=_MODEL_SEARCHES)
     yield _chore("format", "format --check", Cost(300, 1))
     yield _chore("lint/scripts", "lint scripts", Cost(300, 1))._replace(is_favoured=True)
     yield _chore("fuzz/build", "fuzz --build", Cost(400, 1))._replace(compiles=True)
@@ -97,7 +104,7 @@ def unit_tests(build: Build, costs: Costs, is_quick: bool = False) -> Iterator[J
     """Each test that the build has declared to CTest. It must have been configured."""
     listing = subprocess.check_output(["ctest", "--test-dir", build.folder, "-N"], text=True)
     for name in re.findall(r"^ *Test +#\d+: (\S+)", listing, re.MULTILINE):
-        cost = costs.of(f"unit/{name}", Cost(30 if name.startswith("sim") else 10, 1))
+        cost = build.cost_of(f"unit/{name}", costs, Cost(30 if name.startswith("sim") else 10, 1))
         if is_quick and name.startswith("sim") and cost.seconds * cost.cores > _QUICK_S_PER_FILE:
             continue
         # Runs of CTest in one folder would overwrite each other's logs.
@@ -143,8 +150,8 @@ def _list_tests(build: Build, words: list[str], costs: Costs) -> tuple[list[_Tes
     tests = [
         _Test(
             test,
-            costs.of(test, Cost(20, 1) if "heavy" in traits else Cost(6, 0.5)),
-            Lane.OWN if "own_cores" in traits else Lane.SHARED,
+            build.cost_of(test, costs, Cost(20, 1) if "heavy" in traits else Cost(6, 0.5)),
+            next((lane for trait, lane in _LANES.items() if trait in traits), Lane.SHARED),
             "released" in traits,
         )
         for test, traits in listed["tests"].items()
@@ -190,7 +197,7 @@ def system_tests(
         yield job(file, (), Cost(10 * _JOB_S, 1))
     tests = sorted(_sample(tests) if is_quick else tests, key=lambda test: test.kind)
     for (file, lane, needs_release, _), alike in itertools.groupby(tests, lambda t: t.kind):
-        for run in _runs_of(list(alike), _JOB_S / build.slowdown):
+        for run in _runs_of(list(alike), _JOB_S):
             cost = total([test.cost for test in run])
             made = job(file, tuple(test.id for test in run), cost)
             yield made._replace(lane=lane, needs=made.needs + (RELEASED,) * needs_release)
@@ -205,7 +212,7 @@ def soaks(build: Build, costs: Costs) -> Iterator[Job]:
             continue
         words = [f"--seed={seed}", run.label]
         command = [sys.executable, "-m", "soak", "--keep={folder}", *words]
-        cost = costs.of(f"soak/{run.name}", Cost(60, 2))
+        cost = build.cost_of(f"soak/{run.name}", costs, Cost(60, 2))
         job = build.job(f"soak/{run.label}", command, shlex.join(["soak", *words]), cost)
         if run.name == "chaos-packets":  # As the tests with such a link are.
             job = job._replace(lane=Lane.OWN)

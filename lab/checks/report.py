@@ -15,11 +15,11 @@ class Report:
         self._origin = min((result.began for _, result in self._ran), default=0)
 
     def write_times(self) -> Path:
-        rows = ["job\tlane\tbegan\tseconds\tcpu_seconds\tpassed"]
+        rows = ["job\tlane\tbegan\tseconds\tcpu_seconds\tsteal\tpassed"]
         for job, result in sorted(self._ran, key=lambda pair: pair[1].began):
             times = (result.began - self._origin, result.seconds, result.cpu_seconds)
             rows.append("\t".join([job.name, job.lane, *map("{:.1f}".format, times)]))
-            rows[-1] += f"\t{result.passed}"
+            rows[-1] += f"\t{result.steal:.0%}\t{result.passed}"
         (file := self._folder / "times.tsv").write_text("\n".join(rows) + "\n")
         return file
 
@@ -62,14 +62,14 @@ class Report:
         return ", ".join(f"{counts[word]} {word}" for word in words if counts[word])
 
     def costs(self) -> Iterator[tuple[str, Cost]]:
-        """Those of the build without a sanitizer. A system test is as busy as its job was."""
+        """A system test is as busy as its job was."""
         for job, result in self._ran:
-            build, _, name = job.name.partition("/")
-            if build != "release" or not result.passed:
+            parts = re.fullmatch(r"([^/]+/)((?:soak|system|unit)/.*)", job.name)
+            if not parts or not result.passed:
                 continue
-            cores = result.cpu_seconds / result.seconds
+            build, cores = parts[1].removeprefix("release/"), result.cpu_seconds / result.seconds
             for verdict in read_verdicts(self._folder / job.name):
-                yield verdict.test, Cost(verdict.seconds, cores)
+                yield build + verdict.test, Cost(verdict.seconds, cores)
             if not job.tests:
-                name = re.sub(r"^(soak/.*)-\d+$", r"\1", name)
-                yield name, Cost(result.seconds, cores)
+                name = re.sub(r"^(soak/.*)-\d+$", r"\1", parts[2])
+                yield build + name, Cost(result.seconds, cores)

@@ -30,10 +30,19 @@ search() {
   fi
 }
 
+# A search that was killed has proved nothing, and refuted nothing.
+search_or_say_why() {
+  (set -e && search "$@")
+  local status=$?
+  ((status == 0)) || echo "model: the search of the $1 with $2 ended with status $status" >&2
+  return "$status"
+}
+
+export HERE SCRATCH
+export -f search search_or_say_why
 for model; do
-  for macro in ${SOUND[$model]} $(bugs_in "$model"); do search "$model" "$macro" & done
-done
-wait
+  for macro in ${SOUND[$model]} $(bugs_in "$model"); do echo "$model $macro"; done
+done | xargs -n 2 -P 8 bash -c 'search_or_say_why "$@"' -
 
 for model; do
   for sound in ${SOUND[$model]}; do
