@@ -67,8 +67,8 @@ def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, 
         for host in (a, b):
             wait_until(lambda: explain(host, staged.id)["passes"], "the passes, while it moves")
         staged.assert_moves()
-        told = explain(b, staged.id)
         assert all(debrief_of(host, staged.id).heard_trace for host in (a, b))
+        told = explain(b, staged.id)
 
     assert told["missing"] == []
     assert len(told["slow_faults"]) == 10
