@@ -88,6 +88,17 @@ std::optional<double> length_of(const v1::Migration& m, double in_steps_ms) {
   return m.blackout_ms();
 }
 
+// Status can count this much that is no step's. It takes word of the stop to have travelled for
+// half a round trip, and it ends when the agent hears of the resume.
+double surplus_ms(const v1::Facts& facts, const v1::CriticalPath& path) {
+  double ms = to_ms(facts.source().round_trip_ns() / 2);
+  for (const Step& step : path.recorded()) {
+    if (step.kind() == Step::KIND_RESUME_COMMAND && step.until_ns() > path.length_ns())
+      ms += to_ms(step.until_ns() - path.length_ns());
+  }
+  return ms;
+}
+
 // What went before the guest's stop is shown too, and is no part of the length.
 Account with_preparing(const Account& blackout, const Tally& preparing) {
   Account account = blackout;
@@ -119,7 +130,7 @@ void explain_blackout(const v1::MigrationReport& report, v1::Explanation& into) 
                      migration.outcome() == v1::OUTCOME_COMPLETED || path.complete();
   std::optional<double> length = length_of(migration, stopped.total_ms());
   double missed = is_in_doubt && has_arrived ? length.value_or(0) - stopped.total_ms() : 0;
-  if (missed > kEdgeMs) {
+  if (missed > kEdgeMs + surplus_ms(report.recording().facts(), path)) {
     add_gap(into, "blackout_steps",
             fmt::format("This host has no steps for {} of the blackout. Ask the other host.",
                         time_of(missed)));
