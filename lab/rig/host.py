@@ -86,6 +86,7 @@ class Host:
         self.process = self.api = None
         self.programs = programs
         self._cpu_of_the_dead = 0.0
+        self._killed_pid = None
         self._accounting = threading.RLock()
 
     def move_to(self, network):
@@ -124,11 +125,16 @@ class Host:
         if not self.process.alive:
             raise self.process.failure(f"exited with {self.process.wait()} as it started")
         with socket.socket(socket.AF_UNIX) as probe:
-            return probe.connect_ex(str(self.api_socket)) == 0
+            if probe.connect_ex(str(self.api_socket)) != 0:
+                return False
+            # A child that a killed agent was starting holds its listener for a moment.
+            maker = probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+            return maker == self.process.pid or maker != self._killed_pid
 
     def kill(self):
         with self._accounting:
             self._cpu_of_the_dead = self.cpu_seconds()
+            self._killed_pid = self.process.pid
             self.process.kill()
 
     def keepers(self):
