@@ -68,9 +68,11 @@ def test_the_longest_job_goes_first_and_a_failure_stops_only_what_needs_it(tmp_p
 
 
 def test_a_daemon_is_killed_and_named(tmp_path):
-    jobs = [shell("leaves", "setsid sleep 600 & echo $! > {folder}/pid")]
+    jobs = [shell("leaves", "setsid sleep 600 & cat /proc/$!/stat > {folder}/stat")]
     assert run(jobs, tmp_path).returncode == 0
-    assert not procfs.identity(int((tmp_path / "leaves/pid").read_text()))
+    stat = (tmp_path / "leaves/stat").read_text().split()
+    pid, started = int(stat[0]), stat[21]
+    assert procfs.identity(pid) != [pid, started]
     assert list(Report(jobs, tmp_path).findings()) == ["Killed what outlived leaves: sleep"]
 
 

@@ -62,6 +62,9 @@ def call_for_debrief(staged, settings, **fields):
 
 def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, a, b):
     with Staged(rig, a, b, SMALL_STORM) as staged:
+        # A VM that is loaded within migration.max_blackout waits for memory, and not for its load.
+        staged.reach("load")
+        a.wait(staged.id, lambda now: now.blackout_ms > 100)
         staged.reach("postcopy")
         wait_until(lambda: len(staged.relay.requested()) >= 10, "vCPUs to ask for ten pages")
         for host in (a, b):

@@ -73,6 +73,7 @@ def test_a_drain_calls_no_vm_lost_that_both_hosts_say_has_arrived(rig):
         wait_until(lambda: not hosts_say(plane, "was LOST"), "the planner to hear", every=0.2)
 
 
+@pytest.mark.own_cores  # Its source gives a destination 3 s to get ready.
 def test_a_rollout_pauses_for_a_vm_that_is_kept_for_a_retry(rig):
     quick = {"migration.peer_timeout": "3s"}
     plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]), a=quick, b={"launcher.command": []})

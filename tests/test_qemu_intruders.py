@@ -102,13 +102,18 @@ def assert_loads_the_snapshot(vm):
 def test_no_moment_of_a_switchover_lets_in(rig, a, b, qemu, disk, stops, vm, intruder):
     arriving = Counting(rig, b, qemu, *disk, incoming=True)
     assert_refuses(arriving, intruder)
-    a.migrate("db1", b)
     statuses = []
-    for status in stops.of(vm):
-        statuses.append(status)
-        assert_refuses(vm, intruder)
-    assert "active" in statuses and statuses[-1] == "completed"
-    assert a.wait("db1").outcome == "completed" and vm.process.wait() == 0
+    with contextlib.closing(Relay(a, b)) as relay:
+        # The move does not wait for the last stop, and its end takes the source's QEMU away.
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        a.migrate("db1", relay)
+        for status in stops.of(vm):
+            statuses.append(status)
+            assert_refuses(vm, intruder)
+        assert "active" in statuses and statuses[-1] == "completed"
+        relay.release()
+        assert a.wait("db1").outcome == b.wait("db1").outcome == "completed"
+    assert vm.process.wait() == 0
     assert_loads_the_snapshot(arriving)
 
 

@@ -46,7 +46,9 @@ def bootstrap(root, packages, also=()):
         'cp "$1/root/.ssh/id_rsa.pub" "$1/root/.ssh/authorized_keys"',
         'echo "StrictHostKeyChecking accept-new" >"$1/root/.ssh/config"',
     ]
-    command = ["mmdebstrap", "--quiet", "--variant=minbase", f"--include={','.join([BASE, *also])}"]
+    # What it mounts in the root must not outlive it.
+    command = ["unshare", "--mount", "mmdebstrap", "--quiet", "--variant=minbase"]
+    command += [f"--include={','.join([BASE, *also])}"]
     command += ["--skip=cleanup/apt", *(f"--customize-hook={hook}" for hook in hooks)]
     made = subprocess.run([*command, "bookworm", root, *_mirrors()], capture_output=True, text=True)
     if made.returncode != 0:
