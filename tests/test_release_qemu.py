@@ -41,14 +41,18 @@ def test_a_qemu_of_the_release_outlives_its_agent_moves_to_todays_and_back(rig, 
         move_to("released", passes=0)
 
 
-def test_a_domain_moves_between_a_host_of_the_release_and_one_of_today(rig, programs):
-    cloud = Cloud(rig)
+def start_hosts(rig, cloud, programs):
+    """One of the release, and one of today."""
     addresses = {"alpha": "10.1.0.1", "beta": "10.1.0.2"}
     for name, age in zip(addresses, ("released", "today")):
         with taken_from(rig, programs[age]):
             cloud.members.append(LibvirtHost(cloud, name, addresses, None))
             cloud.members[-1].start()
-    alpha, beta = cloud.members
+    return cloud.members
+
+
+def test_a_domain_moves_between_a_host_of_the_release_and_one_of_today(rig, programs):
+    alpha, beta = start_hosts(rig, cloud := Cloud(rig), programs)
     domain = booted(cloud)
 
     def assert_ended(outcome, left):

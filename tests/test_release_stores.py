@@ -1,0 +1,53 @@
+"""What the last release has written outside the history counts today, and the other way round."""
+
+import pytest
+import test_fence
+from libvirt import Cloud
+from released import BOTH_WAYS, install, taken_from
+from rig import wait_until
+from staging import SMALL, Staged
+from test_adopt import OwnHost
+from test_fence import assert_never_runs, end
+from test_libvirt import booted, moved
+from test_libvirt_attempts import listed
+from test_release_qemu import start_hosts
+from test_second_attempt import kill
+from test_stale_copies import load_all_unheard
+
+storage = test_fence.storage
+pytestmark = pytest.mark.heavy
+
+
+@BOTH_WAYS
+def test_a_boot_makes_the_others_paused_copy_stale(rig, storage, programs, a, b, ages):
+    with taken_from(rig, programs[ages[0]]):
+        move = Staged(rig, a, b)
+    with taken_from(rig, programs[ages[1]]):
+        twin = rig.vm(SMALL, name=move.vm.name)
+    with move:
+        load_all_unheard(move)
+        kill(move.leaving, a)
+        end(twin.boot(rig.host("c")))
+        move.go_on()
+        assert_never_runs(move, b, move.arriving)
+
+
+@BOTH_WAYS
+def test_a_host_that_the_other_has_adopted_can_be_given_back(rig, programs, ages):
+    before = (host := OwnHost(rig)).state()
+    with taken_from(rig, programs[ages[0]]):
+        host.run("pageferry adopt")
+    with taken_from(rig, programs[ages[1]]):
+        assert "nothing to do" in host.run("pageferry adopt")
+        host.run("pageferry adopt --undo")
+    assert host.state() == before
+
+
+def test_a_move_by_qemu_itself_stays_listed_through_an_upgrade_and_back(rig, programs):
+    alpha, beta = start_hosts(rig, cloud := Cloud(rig), programs)
+    moved(booted(cloud), alpha, beta, "--parallel")
+    wait_until(lambda: listed(alpha) == [("completed", "qemu")], "the release to list it")
+    for age in ("today", "released"):
+        install(alpha.agent, programs[age])
+        alpha.agent.start()
+        assert listed(alpha) == [("completed", "qemu")]
