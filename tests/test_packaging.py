@@ -1,5 +1,6 @@
 """The packages' scripts, on real agents. `./dev package --try` runs them under systemd."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -101,6 +102,23 @@ def test_stopping_that_unit_without_a_shutdown_leaves_moves_alone(rig, a, b):
         move.reach("precopy")
         assert shut_down(rig, a, state="running").wait() == 0
         move.assert_moves()
+
+
+def test_a_shutdown_waits_before_domains_or_polkit_are_stopped_also_without_libvirt_guests(rig):
+    """A domain's scope is stopped after libvirt's target, but only if that has been started."""
+    unit, target = "pageferry-shutdown.service", "virt-guest-shutdown.target"
+    rig.directory.chmod(0o755)
+    shutil.copy(PACKAGING / "systemd" / unit, rig.directory)
+    (rig.directory / target).write_text("[Unit]\n")
+    plan = subprocess.check_output(
+        ["/lib/systemd/systemd", "--test", "--system", f"--unit={unit}"],
+        env={"SYSTEMD_UNIT_PATH": f"{rig.directory}:"},
+        user="nobody",
+        text=True,
+    )
+    ours = plan.partition(f"-> Unit {unit}:")[2].partition("-> Unit ")[0]
+    assert f"Action: {target} -> start" in plan
+    assert f"After: {target} " in ours and "After: polkit.service " in ours
 
 
 def test_systemd_never_gives_up_on_a_daemon_or_on_a_vm_that_is_to_arrive():

@@ -1,5 +1,6 @@
 """A shutdown and a revocation under further faults. Each test passes without its trigger."""
 
+import os
 import shutil
 import signal
 import time
@@ -61,6 +62,29 @@ def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):
     wait_until(lambda: "cannot reach" in log.read_text() or not shutdown.alive, "its first call")
     assert "cannot reach" not in log.read_text()
     assert shutdown.wait() == 0
+
+
+@pytest.mark.parametrize("form", ['"\\u002f{}"', "'''/{}'''"], ids=["escape", "triple quotes"])
+def test_and_cancels_its_move_though_another_key_is_wrong_by_now(rig, a, b, form):
+    with Staged(rig, a, b, passes=1_000_000) as move:
+        move.reach("precopy").go_on()
+        api, vmm = (form.format(str(path)[1:]) for path in (a.api_socket, a.vmm_socket))
+        a.config_file.write_text(f"[local]\napi_socket = {api}\nvmm_socket = {vmm}\nslip = 1\n")
+        log = rig.directory / "shutdown.log"
+        # A script that misread the file would turn to the default sockets.
+        without_run = [
+            "unshare",
+            "--mount",
+            "sh",
+            "-c",
+            'mount -t tmpfs none /run && exec "$@"',
+            "-",
+        ]
+        shutdown = shut_down(rig, a, wrapper=without_run)
+        wait_until(lambda: "cannot reach" in log.read_text() or not shutdown.alive, "its calls")
+        assert "cannot reach" not in log.read_text() and shutdown.wait() == 0
+        assert os.path.islink(f"{a.vmm_socket}.shutdown")
+        move.assert_stays("cancelled")
 
 
 def test_a_revocation_spares_the_moves_that_a_host_makes_with_its_new_certificate(rig):

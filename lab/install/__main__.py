@@ -18,7 +18,9 @@ def guides():
     install = (DOCS / "install.md").read_text()
     yield install, claims.CLAIMS
     first_steps = install[: install.index("## 4.")]
-    yield first_steps + (DOCS / "libvirt.md").read_text(), libvirt_claims.CLAIMS
+    libvirt = first_steps + (DOCS / "libvirt.md").read_text()
+    yield libvirt, libvirt_claims.CLAIMS
+    yield libvirt, libvirt_claims.SHUTDOWN_CLAIMS
 
 
 def follow_guide(guide, machines):

@@ -8,6 +8,8 @@ from rig import wait_until
 
 AGENT = "pageferry-agent"
 
+THROTTLE = "tc qdisc replace dev eth0 root tbf burst 256k latency 50ms rate"
+
 
 def _property(host, name, unit=AGENT):
     return host.run(f"systemctl show --value -p {name} {unit}")
@@ -76,11 +78,10 @@ def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):
     # By that test the guest's memory has no zeros. The link is quick enough for the handover, and
     # then so slow that postcopy lasts.
     b.wait_for("grep -a 'random pattern' /tmp/demo.screen")
-    throttle = "tc qdisc replace dev eth0 root tbf burst 256k latency 50ms rate"
-    b.run(f"{throttle} 200mbit")
+    b.run(f"{THROTTLE} 200mbit")
     b.run("pageferry migrate demo --to host-a --precopy-passes 0 --detach")
     a.wait_for("pageferry --json status demo | grep PHASE_POSTCOPY")
-    b.run(f"{throttle} 10mbit")
+    b.run(f"{THROTTLE} 10mbit")
     agent = _property(a, "MainPID")
     is_realtime = int(a.run("nproc")) >= 8  # As `threads.realtime` is by default.
     assert ("/dev/cpu_dma_latency" in a.run(f"ls -l /proc/{agent}/fd")) == is_realtime

@@ -2,7 +2,7 @@
 
 import json
 
-from .claims import assert_guest_is_well
+from .claims import THROTTLE, assert_guest_is_well
 
 SCREEN = "/var/log/libvirt/qemu/demo.screen"
 QEMU = "/usr/bin/qemu-system-x86_64"
@@ -76,6 +76,20 @@ def purging_under_a_running_domain_leaves_it_and_qemu(a, b):
     a.run("virsh destroy demo; virsh start demo")
 
 
+def a_shutdown_waits_for_an_arriving_domain_without_libvirt_guests(a, b):
+    b.run("systemctl disable --now libvirt-guests; systemctl stop virt-guest-shutdown.target")
+    b.run("systemctl restart pageferry-shutdown")  # These leave the host as a boot would.
+    a.wait_for(f"grep -a 'random pattern' {SCREEN}")
+    a.run(f"{THROTTLE} 200mbit; systemd-run -q {MOVE.format('host-b')} --p2p --postcopy")
+    a.wait_for("pageferry --json status demo | grep PHASE_PRECOPY")
+    a.wait_for("virsh migrate-postcopy demo")
+    b.wait_for("virsh domstate demo | grep running")
+    a.run(f"{THROTTLE} 20mbit")
+    b.attempt("systemctl poweroff")
+    b.wait_for("[ $(journalctl -u pageferry-shutdown | grep -c PHASE_POSTCOPY) -gt 3 ]")
+    a.run("tc qdisc del dev eth0 root; timeout 60 pageferry status --watch demo")
+
+
 def removing_the_package_leaves_libvirts_profile_as_it_was(a, b):
     a.run("virsh destroy demo")  # libvirt would hold the host's shutdown up for it.
     b.run("apt-get purge -y pageferry-libvirt")
@@ -92,3 +106,5 @@ CLAIMS = [
     purging_under_a_running_domain_leaves_it_and_qemu,
     removing_the_package_leaves_libvirts_profile_as_it_was,
 ]
+# It turns a host off, so it gets hosts of its own.
+SHUTDOWN_CLAIMS = [a_shutdown_waits_for_an_arriving_domain_without_libvirt_guests]

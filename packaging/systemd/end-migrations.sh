@@ -4,12 +4,8 @@
 set -u
 config=${1:-/etc/pageferry/agent.toml}
 
-setting() { sed -En "s/^[^#]*$1[\"']?[[:space:]]*=[[:space:]]*[\"']([^\"']*).*/\1/p" "$config"; }
-
-cd "$(dirname "$config")" || exit
-socket=$(setting api_socket)
-[ -z "$socket" ] || export PAGEFERRY_SOCKET="$socket"
-socket=$(setting vmm_socket)
+socket=$(pageferry-agent --config "$config" --print-socket api) && export PAGEFERRY_SOCKET="$socket"
+socket=$(pageferry-agent --config "$config" --print-socket vmm)
 notice=${socket:-/run/pageferry/vmm.sock}.shutdown
 
 # Its unit also runs it as it starts, and as an upgrade stops it. Those leave migrations alone.

@@ -164,5 +164,7 @@ struct Config {
 
 // An unknown key or a bad value is an error that names the file, the line and the key.
 Result<Config> load_config(const std::filesystem::path& file);
+// Reads only the two sockets' paths, so a mistake in another key does not hide a running agent.
+Result<Config::Local> load_sockets(const std::filesystem::path& file);
 
 }  // namespace pageferry
