@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import test_libvirt
 from fleets import happens
-from libvirt import Move
+from libvirt import LoadedDomain, Move
 from rig import wait_until
 from test_libvirt import A_MINUTE_MS, CRAWL, booted
 from test_libvirt_attempts import join_a_fleet
@@ -67,6 +67,37 @@ def test_they_still_move_one_that_needs_qemus_own_migration(cloud):
     said = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert said.returncode == 0, said.stdout
     domain.audit()
+
+
+def test_and_one_that_is_paused(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    domain = booted(cloud)
+    alpha.virsh("suspend", "db1")
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 0, said.stdout
+    assert beta.state("db1").startswith("paused")
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_and_one_whose_name_another_has_with_a_blank_after_it(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    booted(cloud)
+    alpha.virsh("create", "--paused", LoadedDomain(cloud, "db1 ", load_mib=4).xml())
+    alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 0, said.stdout
+    assert beta.virsh("list", "--name").split() == ["db1"]
+    assert beta.state("db1").startswith("running")
+
+
+def test_but_no_instance_behind_novas_back(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    booted(cloud)
+    alpha.virsh("metadata", "db1", NOVA, "--key", "nova", "--set", "<instance/>")
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 10 and "only Nova may move it" in said.stdout
+    assert alpha.state("db1").startswith("running") and not beta.state("db1")
 
 
 def test_the_packaged_order_refuses_a_managers_domain_and_precopy_goes_on(cloud):
