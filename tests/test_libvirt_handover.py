@@ -70,11 +70,7 @@ def runs_on(host):
     def is_ordinary():
         state = host.state("db1")
         is_running = state and state.startswith("running") and "post-copy" not in state
-        try:
-            return is_running and not host.job("db1")["Job type"]
-        except VirshError as error:  # A destination gives no statistics while its job lasts.
-            assert "available only on the source host" in str(error)
-            return False
+        return is_running and not host.job("db1")["Job type"]
 
     wait_until(is_ordinary, f"the domain to run on {host.name}", every=0.05)
 

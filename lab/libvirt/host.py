@@ -17,6 +17,8 @@ from rig.process import PATIENCE_S, Process
 
 # Debian's own number for libvirt-qemu, the user and the group.
 QEMU_UID = 64055
+# libvirt's number for the type of a migration's job.
+_UNBOUNDED_JOB = 2
 
 _LIBVIRTD_CONF = """
 listen_tls = 0
@@ -258,8 +260,16 @@ class LibvirtHost:
                 raise
 
     def job(self, domain, *flags):
-        """The job's statistics, by libvirt's names for them, such as "memory_remaining"."""
-        lines = self.virsh("domjobinfo", "--rawstats", domain, *flags).splitlines()
+        """The job's statistics, by libvirt's names for them, such as "memory_remaining".
+
+        While a move lasts, its destination tells only that there is a job.
+        """
+        try:
+            lines = self.virsh("domjobinfo", "--rawstats", domain, *flags).splitlines()
+        except VirshError as error:
+            if "available only on the source host" not in str(error):
+                raise
+            return {"Job type": _UNBOUNDED_JOB}
         pairs = (line.split(":", 1) for line in lines if ":" in line)
         return {key: int(value) if value.strip().isdigit() else value for key, value in pairs}
 
