@@ -160,8 +160,8 @@ def test_a_disk_that_the_guest_ejects_in_its_last_moment_does_not_come_back(
     vm = Counting(rig, a, qemu, *options)
     stops.arm()
     a.migrate("db1", b)
-    for _ in stops.of(vm):
-        if vm.status() == "running":
+    for step, _ in enumerate(stops.of(vm)):
+        if step == 0:  # QEMU may finish an eject this long after the guest has asked for it.
             vm.qtest("outl", eject_port, 1 << slot)
             wait_until(lambda: "qdev" not in str(vm.monitor.execute("query-block")), "the eject")
     assert finish(a, b) == "failed" and "at the source" in arriving.log.read_text()

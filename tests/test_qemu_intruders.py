@@ -63,6 +63,20 @@ class Stops:
             with wait_until(self._accept, "QEMU's migration to go on"):
                 status = vm.monitor.execute("query-migrate")["status"]
                 yield status
+        self.end()
+
+    def of_a_move(self, vm, a, b):
+        """The same of a move, which cannot complete, and so end that QEMU, before the last."""
+        with contextlib.closing(Relay(a, b)) as relay:
+            relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+            a.migrate("db1", relay)
+            yield from self.of(vm)
+            relay.release()
+            a.wait("db1")
+            b.wait("db1")
+
+    def end(self):
+        """The thread makes no more stops."""
         self._listener.close()
 
 

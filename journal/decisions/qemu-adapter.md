@@ -27,7 +27,7 @@ from one of QEMU's own migrations, with RAM left out.
   [QEMU's dirty log](qemu-dirty-log.md) has since taken its place, and hashing is the fallback.
 - **`migrate` on a running guest**, rather than `stop` and then `migrate`, so that QEMU's set-up and its firmware stay
   out of the guest's blackout. The blackout that the agent reports includes them: in one series it said 53 ms where
-  `STOP` to `RESUME` took 17.
+  `STOP` to `RESUME` took 17. That lost VMs, and [has been reversed](stop-before-the-save.md).
 - **Prefetch hints inside the state.** QEMU reads the option ROMs and each virtio ring one after another as it loads,
   and each may fault. The source lists those pages ahead of the device state, and the destination touches them all at
   once from threads, which needed nothing new in the C API. Median blackouts of 15 moves, with hints and without: 33 and

@@ -89,7 +89,8 @@ class Departure final : public Job {
   Instant heard_ = began_;
   Instant next_steer_;
   Instant agreed_ = kNever;
-  Instant stopped_ = kNever;
+  Instant save_began_ = kNever;  // The guest stands still from then on,
+  Instant stopped_ = kNever;     // and this is when QEMU's migration says so.
   Instant offered_ = kNever;
   Instant completed_ = kNever;  // From when all memory is at the destination.
   Instant next_reminder_ = kNever;

@@ -48,7 +48,7 @@ Result<> Channels::install() {
   return {};
 }
 
-void Channels::before_save() {
+void Channels::before_stop() {
   // Nothing may be thrown through QEMU, so the entries are made beforehand.
   size_t count = 0;
   for_each_device([&](Object*) { ++count; });
@@ -57,7 +57,9 @@ void Channels::before_save() {
   for_each_device([&](Object* device) { devices.push_back(device); });
   for (Object* device : devices) channels_.try_emplace(device);
   is_saving_ = true;
-  if (is_running_()) return;
+}
+
+void Channels::before_save() {
   for_each_device([this](Object* device) {
     if (!is_port(device)) release(device);  // What an earlier save has put off belongs in this one.
     hold(device);

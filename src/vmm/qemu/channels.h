@@ -15,7 +15,9 @@ class Channels {
  public:
   // It needs a BigLock.
   Result<> install();
-  // Holds them as soon as the VM stands still, which may be now. It needs a BigLock.
+  // Holds them as the VM stops. It needs a BigLock.
+  void before_stop();
+  // Holds those of a VM that stood still already. It needs a BigLock too.
   void before_save();
   // Whether or not that has worked. What is held stays so.
   void after_save() { is_saving_ = false; }
@@ -75,7 +77,6 @@ class Channels {
   Linker link_;
   void* (*on_change_)(void (*)(void* context, bool running, int state), void* context,
                       int priority) = link_("qemu_add_vm_change_state_handler_prio");
-  bool (*is_running_)() = link_("runstate_is_running");
   Object* (*resolve_)(const char* path, bool* ambiguous) = link_("object_resolve_path");
   int (*for_each_below_)(Object*, int (*)(Object*, void* context),
                          void* context) = link_("object_child_foreach_recursive");

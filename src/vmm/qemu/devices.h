@@ -19,13 +19,16 @@ class Devices {
   // Fails, naming a device that is not on the list. Call it before the others.
   Result<> check_all_known() const;
   bool is_known(Object* device) const;
+  // Fails for a device that QEMU's migration asks the guest to let go of, and then waits for.
+  Result<> check_none_to_unplug() const;
 
   // The blocks that known devices may have written without a mark, in a VM that has stopped.
   std::vector<Spot> unmarked_blocks() const;
 
- private:
   // All of that type below `parent`, at any depth.
   std::vector<Object*> find(Object* parent, const char* type) const;
+
+ private:
   void add_blocks_at(uintptr_t pointer, std::vector<Spot>& blocks) const;
 
   Linker link_;
@@ -34,6 +37,10 @@ class Devices {
                          void* context) = link_("object_child_foreach_recursive");
   Object* (*cast_)(Object*, const char* type) = link_("object_dynamic_cast");
   const char* (*type_of_)(const Object*) = link_("object_get_typename");
+  Object* (*resolve_)(const char* path, bool* ambiguous) = link_("object_resolve_path");
+  const char* (*name_of_)(const Object*) = link_("object_get_canonical_path_component");
+  char* (*text_of_)(Object*, const char* property, QemuError**) = link_("object_property_get_str");
+  void (*free_)(void*) = link_("g_free");
 
   const Ram& ram_;
 };

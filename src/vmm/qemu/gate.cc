@@ -4,6 +4,7 @@
 
 #include <climits>
 #include <cstdlib>
+#include <utility>
 
 #include "vmm/qemu/safety.h"
 
@@ -69,8 +70,14 @@ void Gate::expect_boot() {
 
 bool Gate::puts_off_cont() {
   ScopedLock lock(mutex_);
-  if (boot_ == Boot::kInspected) has_put_off_cont_ = true;
-  return boot_ == Boot::kInspected;
+  bool puts_off = boot_ == Boot::kInspected || saves();
+  has_put_off_cont_ |= puts_off;
+  return puts_off;
+}
+
+bool Gate::take_put_off_cont() {
+  ScopedLock lock(mutex_);
+  return std::exchange(has_put_off_cont_, false);
 }
 
 void Gate::expect_verdict() {
@@ -82,7 +89,7 @@ bool Gate::admit_boot() {
   ScopedLock lock(mutex_);
   boot_ = Boot::kAdmitted;
   changed_.notify_all();
-  return has_put_off_cont_;
+  return std::exchange(has_put_off_cont_, false);
 }
 
 Result<> Gate::shut() {
@@ -90,6 +97,11 @@ Result<> Gate::shut() {
   if (state_ == State::kSpoiled) return fail("the VM was started or reset while it was saved");
   state_ = State::kShut;
   return {};
+}
+
+bool Gate::is_saving() {
+  ScopedLock lock(mutex_);
+  return saves();
 }
 
 bool Gate::is_loading() {

@@ -25,20 +25,26 @@ class Gate {
   // for which it needs QEMU's main thread, a `cont` is put off. While it calls the agent, a start
   // waits as at a shut gate. admit_boot() ends both, and returns whether a `cont` was put off.
   void expect_boot();
-  bool puts_off_cont();
   void expect_verdict();
   bool admit_boot();
 
   // QEMU is about to write or read the device state. It cannot finish that while pass() waits, so
-  // the gate is not shut yet. At the source, a start or reset spoils the state, and shut() fails.
-  // At the destination it ends the process, and the VM stays at the source.
+  // the gate is not shut yet. At the source a `cont` is put off, and any other start or a reset
+  // spoils the state, so that shut() fails. At the destination those end the process, and the VM
+  // stays at the source.
   void expect_save() { enter(State::kSaving); }
   void expect_load() { enter(State::kLoading); }
+  bool is_saving();
   bool is_loading();
   Result<> shut();
   void open() { enter(State::kOpen); }
   // The VM has moved. Whoever waits or comes later ends the process.
   void close_for_good() { enter(State::kMoved); }
+
+  // Notes a `cont`, if this is a time at which one is put off.
+  bool puts_off_cont();
+  // Whether one has been noted since the last call.
+  bool take_put_off_cont();
 
   // That is called whenever a start or a reset has passed, after which a saved state is stale.
   void on_start(std::function<void()> call) {
@@ -56,6 +62,9 @@ class Gate {
   enum class Boot { kAdmitted, kInspected, kAwaitsVerdict };
 
   void enter(State state);
+  bool saves() const PF_REQUIRES(mutex_) {
+    return state_ == State::kSaving || state_ == State::kSpoiled;
+  }
 
   Notifier machine_built_;
   RunCommands commands_{*this};

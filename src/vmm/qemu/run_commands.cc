@@ -1,10 +1,15 @@
 #include "vmm/qemu/run_commands.h"
 
+#include <thread>
+
+#include "base/units.h"
 #include "vmm/qemu/gate.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
+
+constexpr Duration kBetweenTries = 100ms;
 
 RunCommands* installed = nullptr;  // QEMU gives a command no context.
 
@@ -14,6 +19,7 @@ void RunCommands::guard_others(bool incoming) {
   others_.emplace(Commands::that_may_disturb_a_switchover());
   needing_disks_.emplace(Commands::that_may_disturb_a_switchover()).speak_of_a_stopped_vm();
   is_incoming_ = incoming;
+  refuses_stops_ = incoming;
 }
 
 Result<> RunCommands::install() {
@@ -22,8 +28,7 @@ Result<> RunCommands::install() {
   PF_TRY(wrap(
       "cont", "hmp_cont",
       [](void* arguments, void* answer, QemuError** error) {
-        bool unless_stopped = installed->has_argument_(arguments, kUnlessStopped) != 0;
-        installed->drop_argument_(arguments, kUnlessStopped);
+        bool unless_stopped = installed->take_argument(arguments, kUnlessStopped);
         if (installed->admits_cont(unless_stopped, error))
           installed->qmp_cont_(arguments, answer, error);
       },
@@ -41,6 +46,10 @@ Result<> RunCommands::install() {
   PF_TRY(wrap(
       "stop", "hmp_stop",
       [](void* arguments, void* answer, QemuError** error) {
+        if (installed->take_argument(arguments, kForSave)) {
+          if (installed->begins_save_by_a_stop()) installed->qmp_stop_(arguments, answer, error);
+          return;
+        }
         if (installed->admits_stop()) return installed->qmp_stop_(arguments, answer, error);
         installed->make_error_(error, __FILE__, __LINE__, "RunCommands", "%s", kRefusal);
       },
@@ -67,9 +76,27 @@ void RunCommands::hold_until_start(bool held) {
   needing_disks_->set_enabled(!held || is_in("running"));
 }
 
+Result<> RunCommands::regain_disks() {
+  if (take_disks_) PF_TRY(take_disks_());
+  if (!gate_.is_saving()) take_disks_ = nullptr;
+  return {};
+}
+
+// A debugger starts the VM by no command, so it cannot be told no, and takes no disks.
 void RunCommands::handle_start() {
+  if (gate_.is_saving()) cancel_migration_(nullptr);
+  if (Result<> taken = regain_disks(); !taken) {
+    say({"the start waits, since ", taken.error().message});
+    while (!regain_disks()) std::this_thread::sleep_for(kBetweenTries);
+  }
   hold_until_start(false);
   if (releases_at_start_) hold_others(false);
+}
+
+bool RunCommands::take_argument(void* arguments, const char* name) const {
+  bool has_it = has_argument_(arguments, name) != 0;
+  drop_argument_(arguments, name);
+  return has_it;
 }
 
 Result<> RunCommands::wrap(const char* name, const char* human_name, QmpHandler* qmp,
@@ -96,6 +123,13 @@ bool RunCommands::admits_stop() {
   return true;
 }
 
+bool RunCommands::begins_save_by_a_stop() {
+  gate_.expect_save();
+  if (!is_in("running")) return false;
+  was_stopped_ = false;  // A debugger may have started it since.
+  return gate_.puts_off_cont();
+}
+
 bool RunCommands::admits_cont(bool unless_stopped, QemuError** error) {
   if (unless_stopped && was_stopped_) return false;
   was_stopped_ = false;
@@ -108,6 +142,7 @@ bool RunCommands::admits_cont(bool unless_stopped, QemuError** error) {
   // In these two states the command does nothing.
   if (is_in("running") || is_in("finish-migrate")) return true;
   Result<> admitted = admit_cont_();
+  if (admitted) admitted = regain_disks();
   if (admitted) return true;
   const char* why = admitted.error().message.c_str();
   if (error == nullptr) say(why);

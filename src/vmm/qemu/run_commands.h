@@ -14,10 +14,17 @@ class Gate;
 // takes the disks before it starts the VM, which is too soon for the gate's hook, and a `stop` of a
 // VM that stands still calls no hook at all. There is one in a process, and it lasts until QEMU
 // exits.
+//
+// A switchover has one rule: from its own `stop` until the VM is resumed, the guest stands still.
+// Whatever would change that is put off, waits or is refused, and what can be none of these fails
+// the move. Nothing starts the guest again before it has its disks.
 class RunCommands {
  public:
   // An argument that makes a `cont` do nothing if another monitor has last said `stop`.
   static constexpr const char* kUnlessStopped = "x-pageferry-unless-stopped";
+  // An argument that makes a `stop` the beginning of a save. It stops only a VM that runs, and then
+  // counts as a `cont` that the gate has put off.
+  static constexpr const char* kForSave = "x-pageferry-for-save";
 
   explicit RunCommands(Gate& gate) : gate_(gate) {}
 
@@ -40,7 +47,11 @@ class RunCommands {
   // QEMU aborts at many of the same commands while it does not hold the disks. So after a resume
   // that has failed they are refused until the VM starts, or this is undone. It needs a BigLock.
   void hold_until_start(bool held);
-  // QEMU is starting the VM, and has taken its disks.
+  // QEMU does not hold the disks, or is about to let go of them. So `take` is called with the big
+  // lock before the VM next starts. If it fails, so does a `cont`, and any other start waits. This
+  // needs a BigLock.
+  void take_disks_before_start(std::function<Result<>()> take) { take_disks_ = std::move(take); }
+  // QEMU is starting the VM, and has yet to start its devices.
   void handle_start();
 
   // While this is set, a `stop` of a VM that stands still is refused, since the move would undo it.
@@ -55,6 +66,10 @@ class RunCommands {
   // Whether QEMU's own handler is to run.
   bool admits_cont(bool unless_stopped, QemuError** error);
   bool admits_stop();
+  bool begins_save_by_a_stop();
+  Result<> regain_disks();
+  // Whether the command had it.
+  bool take_argument(void* arguments, const char* name) const;
   // A device may write memory as it is reset, and a page that has arrived is not sent again.
   bool admits_reset() const { return !is_in("inmigrate"); }
   bool is_in(const char* state) const { return is_(parse_enum_(states_, state, -1, nullptr)); }
@@ -76,10 +91,12 @@ class RunCommands {
   int (*parse_enum_)(const void* names, const char* name, int otherwise,
                      QemuError** error) = link_("qapi_enum_parse");
   bool (*is_)(int state) = link_("runstate_check");
+  void (*cancel_migration_)(QemuError** error) = link_("qmp_migrate_cancel");
   int* starts_after_load_ = link_("autostart");
 
   Gate& gate_;
   std::function<Result<>()> admit_cont_;
+  std::function<Result<>()> take_disks_;
   std::function<void()> on_plug_;
   std::optional<Commands> others_;
   std::optional<Commands> needing_disks_;

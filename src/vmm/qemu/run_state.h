@@ -22,18 +22,24 @@ class RunState {
   void on_shutdown(std::function<void(bool)> call);
   bool is_running() const { return is_running_; }
 
-  // Whether the VM has run since the last call, and QEMU's migration was what last stopped it.
-  bool stopped_by_migration() { return stopped_by_migration_.exchange(false); }
   // When its vCPUs last stopped, which is before QEMU drains and flushes its disks.
   Instant stopped_at() const { return stopped_at_; }
+
+  // The saver is the thread of a migration that begins while this is set.
+  void expect_saver(bool expected) { expects_saver_ = expected; }
 
   // Makes a VM that has been saved or loaded an ordinary paused one, which holds its disks. A
   // monitor could do that only by running it.
   Result<> settle_paused();
+  // The same for a caller that has the big lock. One that is starting the VM first lets go of that
+  // lock until the saver has ended.
+  Result<> settle_locked();
 
  private:
   int number_of(const char* state) const { return parse_enum_(names_, state, -1, nullptr); }
   void set_shut_down(bool is_shut_down);
+  void note_saver();
+  void let_saver_end();
 
   Linker link_;
   const void* names_ = link_("RunState_lookup");
@@ -44,14 +50,20 @@ class RunState {
   void* (*on_change_)(void (*)(void* context, bool running, int state),
                       void* context) = link_("qemu_add_vm_change_state_handler");
   void (*on_shutdown_request_)(Notifier*) = link_("qemu_register_shutdown_notifier");
+  void (*on_suspend_)(Notifier*) = link_("qemu_register_suspend_notifier");
+  int (*start_all_but_vcpus_)(bool steps) = link_("vm_prepare_start");
+  void (*on_migration_step_)(Notifier*) = link_("precopy_add_notifier");
 
   const Exports& qemu_;
   std::function<void()> on_start_;
   std::function<void(bool)> on_shutdown_;
   Notifier shutdown_;
+  Notifier suspend_;
+  Notifier migration_step_;
+  std::atomic<bool> expects_saver_ = false;
+  std::atomic<bool> has_saver_ = false;
   bool is_shut_down_ = false;  // Under the big lock.
   std::atomic<bool> is_running_ = false;
-  std::atomic<bool> stopped_by_migration_ = false;
   std::atomic<Instant> stopped_at_;
 };
 
