@@ -14,6 +14,6 @@ A libvirtd that restarts may go on to end the source, so the note is dropped the
 
 **Not chosen.** To fail the `cont` instead: libvirt takes that for a domain that stays paused, and gives up its leases. A word from the destination that its libvirt has finished: that leaves the time that it travels.
 
-**What is left.** Whoever also passes `migrate-set-capabilities` to the monitor in that moment says all that libvirt says when it gives up, and is believed.
+**What is left.** `migrate-set-capabilities` by the monitor in the same moment has [a page of its own](capabilities-by-the-monitor-lose-a-paused-domain.md).
 
 **Tests.** `test_a_cont_by_the_monitor_at_the_end_of_a_paused_move_loses_no_domain`, and `Leaving.ButTheOfferStandsWhileLibvirtMayStillEndThisCopy` with those after it.

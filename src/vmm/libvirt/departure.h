@@ -35,6 +35,8 @@ class Departure final : public Job {
   void handle_refusal(const std::string& why);
   // Why pageferry cannot carry the move, once that is known.
   const std::optional<std::string>& obstacle() const { return obstacle_; }
+  // Whether libvirt may be about to end this QEMU, on the strength of the offer.
+  bool may_end_source() const;
 
  private:
   Departure(Domain& domain, const Preferences& preferences, Logbook& logbook)
@@ -43,7 +45,6 @@ class Departure final : public Job {
   Answer answer_cancel();
   Json refuse_as_handed_over() const;
   Json refuse_as_undecided() const;
-  bool may_end_source() const;
   Answer settle_cont();
   Answer leave_undecided();
   Answer answer_desertion(const std::string& command);

@@ -514,6 +514,20 @@ TEST_F(Leaving, ButTheOfferStandsWhileLibvirtMayStillEndThisCopy) {
   EXPECT_THAT(to_qemu, IsEmpty());
 }
 
+TEST_F(Leaving, AnotherCallersCapabilitiesDoNotEndLibvirtsJob) {
+  run_to_offer();
+  Json one = {{"capability", "pause-before-switchover"}, {"state", false}};
+  for (const Json& list : {Json::array(), Json::array({one})}) {
+    command("migrate-set-capabilities", {{"capabilities", list}});
+    EXPECT_THAT(to_libvirt, ElementsAre("migrate-set-capabilities failed"));
+    command("cont");
+    EXPECT_FALSE(wants_vm());
+    forget();
+  }
+  resume_and_end_job();
+  EXPECT_TRUE(wants_vm());
+}
+
 TEST_F(Leaving, AStopTakesSuchAContBack) {
   run_to_offer();
   for (const char* name : {"cont", "stop"}) command(name);

@@ -13,6 +13,13 @@ constexpr const char* kChosen[] = {"multifd", "compress", "xbzrle", "rdma-pin-al
 // Where QEMU has these, libvirt turns them on by itself. They only tune QEMU's own stream.
 constexpr std::string_view kHidden[] = {"postcopy-preempt", "switchover-ack"};
 
+std::set<std::string> capabilities_in(const Json& arguments) {
+  std::set<std::string> names;
+  for (const Json& entry : member(arguments, "capabilities"))
+    names.insert(text_in(entry, "capability"));
+  return names;
+}
+
 }  // namespace
 
 Json without_hidden_capabilities(const Json& list) {
@@ -23,7 +30,12 @@ Json without_hidden_capabilities(const Json& list) {
   return shown;
 }
 
+bool Preferences::are_all_named_by(const Json& arguments) const {
+  return std::ranges::includes(capabilities_in(arguments), named);
+}
+
 void Preferences::set_capabilities(const Json& arguments) {
+  named = capabilities_in(arguments);
   for (const Json& entry : member(arguments, "capabilities")) {
     if (member(entry, "state") == true) {
       capabilities.insert(text_in(entry, "capability"));

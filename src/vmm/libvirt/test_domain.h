@@ -27,9 +27,12 @@ class TestDomain : private Domain {
         to_line({{"execute", name}, {"arguments", std::move(arguments)}, {"id", name}}));
     settle();
   }
+  // As libvirt does, this turns the others off by name.
   void set_capabilities(const Lines& names) {
+    capabilities_.insert(names.begin(), names.end());
     Json list = Json::array();
-    for (const std::string& name : names) list.push_back({{"capability", name}, {"state", true}});
+    for (const std::string& name : capabilities_)
+      list.push_back({{"capability", name}, {"state", std::ranges::count(names, name) != 0}});
     command("migrate-set-capabilities", {{"capabilities", list}});
   }
   void qemu_sends(const Json& message) {
@@ -151,6 +154,7 @@ class TestDomain : private Domain {
   bool follow_memory() override { return true; }
   void finish() override { is_prepared = may_pause = false; }
 
+  std::set<std::string> capabilities_;
   Instant now_{1h};
   std::optional<std::string> passed_id_;
 };
