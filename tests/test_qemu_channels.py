@@ -1,6 +1,7 @@
 """A QEMU that has saved its VM writes no more guest memory, whatever its chardevs' peers do."""
 
 import contextlib
+import os
 import select
 import socket
 import struct
@@ -131,6 +132,44 @@ class Redirected(Channel):
         return any(self.vm.qtest("readl", self.REGISTERS + 0x440 + 16 * i) & 1 for i in range(8))
 
 
+class CardReader(Redirected):
+    """The peer provides the smartcard."""
+
+    DEVICES = ["qemu-xhci,addr=5", "usb-ccid", "ccid-card-passthru,chardev=channel"]
+    SLOTS, CONTEXT, INPUT, COMMANDS, CONTROL, TRANSFERS, DATA = range(6 * MiB, 7 * MiB, 4096)[:7]
+
+    def wait_for_a_card(self):
+        """As a driver would: it sets the reader up, and leaves a request at its third endpoint."""
+
+        def put(address, *words):
+            os.pwrite(self.vm.memory.fileno(), struct.pack(f"<{len(words)}I", *words), address)
+
+        def tell(register, value):
+            self.vm.qtest("writel", self.REGISTERS + register, value)
+
+        self.start_controller()
+        ports = [self.vm.qtest("readl", self.REGISTERS + 0x440 + 16 * i) & 1 for i in range(8)]
+        put(self.SLOTS + 8, self.CONTEXT)
+        for register, address in ((0x70, self.SLOTS), (0x58, self.COMMANDS | 1)):
+            tell(register, address)
+            tell(register + 4, 0)
+        put(self.INPUT + 32, 3 << 27, ports.index(1) + 1 << 16)
+        put(self.INPUT + 64, 0, 4 << 3 | 64 << 16, self.CONTROL | 1)
+        put(self.INPUT + 128, 0, 7 << 3 | 64 << 16, self.TRANSFERS | 1)
+        # Enable a slot, address the device, and configure the endpoint.
+        for index, (command, contexts) in enumerate([(9, 0), (11, 0b11), (12, 0b1001)]):
+            put(self.INPUT, 0, contexts)
+            put(self.COMMANDS + 16 * index, self.INPUT, 0, 0, 1 << 24 | command << 10 | 1)
+            tell(0x2000, 0)
+        put(self.TRANSFERS, self.DATA, 0, 2, 1 << 10 | 1 << 5 | 1)
+        tell(0x2004, 3)
+        self.vm.await_counting()
+        self.settle()
+
+    def put_a_card_in(self):
+        self.peer.sendall(struct.pack(">III2B", 5, 0, 2, 0x3B, 0))
+
+
 @contextlib.contextmanager
 def saved(vm, a, b):
     """Holds a move after the save, before the last of the memory has crossed."""
@@ -229,3 +268,15 @@ def test_a_hang_up_while_paused_travels_with_the_next_move(rig, a, b, qemu, modu
     assert a.wait("db1").outcome == "completed"
     arriving.vm.monitor.execute("cont")
     wait_until(lambda: not arriving.is_plugged(), "the device to go")
+
+
+def test_a_smartcard_is_put_in_only_once_the_vm_has_stayed(rig, a, b, qemu, modules):
+    reader, _ = CardReader(rig, a, qemu), CardReader(rig, b, qemu, incoming=True)
+    reader.wait_for_a_card()
+    with saved(reader.vm, a, b):
+        at_the_save = reader.ring()
+        reader.put_a_card_in()
+        reader.settle()
+        assert reader.ring() == at_the_save
+        call_off(a)
+    wait_until(lambda: reader.ring() != at_the_save, "the guest to be told")

@@ -14,7 +14,7 @@ QEMU's own precopy sends memory before the device state. We read it afterwards. 
 - Stopping QEMU's main loop, which also serves the monitors.
 - Running QEMU's pending bottom halves at the stop. In 7.2 that can run a monitor's command in the middle of it.
 
-**Out of its reach.** Nothing proves that no other device writes. From what we know of QEMU, network cards, input, the balloon and virtio-rng stand still with the VM. Work that a device has left to a bottom half just before the stop, as virtio-gpu does, could still run after the save, and so could `usb-host` or a smartcard's peer. None of that has been seen or tested.
+**Out of its reach.** Nothing proves that no other device writes. From what we know of QEMU, network cards, input, the balloon and virtio-rng stand still with the VM. Work that a device has left to a bottom half just before the stop, as virtio-gpu does, could still run after the save, and so could `usb-host` or a smartcard's peer. [The smartcard](smartcard-wrote-memory-after-the-save.md) has since been seen, and cured. A bottom half now has its turn [between the stop and the save](../../decisions/stop-before-the-save.md).
 
 **Tests.** [test_qemu_channels.py](../../../tests/test_qemu_channels.py). The tester's Linux guest then made 24 moves of 24, and the same under libvirt 6 of 6.
 

@@ -69,7 +69,8 @@ void Channels::before_save() {
 // A console drops what its reader does not take, and so never waits for it.
 bool Channels::needs_holding(Object* object) const {
   if (is_port(object)) return cast_(object, "virtconsole") == nullptr;
-  return cast_(object, "usb-device") != nullptr && find_property_(object, "chardev") != nullptr;
+  bool is_on_usb = cast_(object, "usb-device") != nullptr || cast_(object, "ccid-card") != nullptr;
+  return is_on_usb && find_property_(object, "chardev") != nullptr;
 }
 
 Channels::Frontend* Channels::frontend_of(Object* device) const {
