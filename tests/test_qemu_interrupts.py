@@ -1,11 +1,14 @@
 """A guest hears of the requests that its disk has completed as the VM stopped for a move."""
 
+import contextlib
 import os
 import re
 import struct
+import threading
 
 import pytest
 from counting import KVM, Counting
+from qemu.versions import QEMU
 from rig import wait_until
 from rig.units import MiB, SMALL_PAGE
 from shims import preloading
@@ -104,6 +107,19 @@ def start(rig, a, b, qemu, monkeypatch):
     return lambda host, *more, **flags: Counting(rig, host, qemu, *options, *more, **flags)
 
 
+def leave_a_read_under_way(disk):
+    for _ in range(2):  # The first tells of a SCSI disk's reset, and the second fills the throttle.
+        disk.read_a_sector()
+        disk.vm.monitor.execute("stop")
+        disk.vm.monitor.execute("cont")
+        wait_until(disk.is_done, "the read")
+    disk.vm.monitor.execute("stop")  # No interrupt for those comes later than this.
+    disk.acknowledge()
+    disk.vm.monitor.execute("cont")
+    disk.read_a_sector()
+    assert not disk.is_done() and not disk.has_interrupted()
+
+
 @pytest.mark.parametrize("ending", ["completed", "cancelled"])
 @pytest.mark.parametrize("controller", CONTROLLERS)
 @pytest.mark.parametrize("driver", [Disk, DiskWithMessages], ids=["line", "messages"])
@@ -118,16 +134,7 @@ def test_an_io_thread_that_is_late_loses_no_interrupt(
     arriving = start(b, *options, first=first, incoming=True)
     leaving.await_counting()
     disk = driver(leaving, controller)
-    for _ in range(2):  # The first tells of a SCSI disk's reset, and the second fills the throttle.
-        disk.read_a_sector()
-        leaving.monitor.execute("stop")
-        leaving.monitor.execute("cont")
-        wait_until(disk.is_done, "the read")
-    leaving.monitor.execute("stop")  # No interrupt for those comes later than this.
-    disk.acknowledge()
-    leaving.monitor.execute("cont")
-    disk.read_a_sector()
-    assert not disk.is_done() and not disk.has_interrupted()
+    leave_a_read_under_way(disk)
 
     (rig.directory / "late").touch()
     with held_before_the_handover(a, b):
@@ -151,3 +158,30 @@ def test_a_line_on_which_nothing_is_due_stays_low(a, b, start, controller):
     disk.vm = arriving
     arriving.await_counting()
     assert not disk.has_interrupted()
+
+
+@pytest.mark.parametrize("ending", ["completed", "cancelled"])
+def test_nor_does_a_thread_that_is_late_to_set_the_status_register_lose_one(rig, a, b, ending):
+    """QEMU 7.2 has a trace point just there, and its log is a pipe that is full for a while."""
+    (file := rig.directory / "disk").write_bytes(bytes(MiB))
+    os.mkfifo(log := rig.directory / "trace")
+    options = ["-object", "iothread,id=io", *CONTROLLERS["blk"].split()]
+    options += ["-drive", f"file={file},format=raw,if=none,id=disk,throttling.bps-total=1"]
+    with open(log, "r+b", 0) as pipe:
+        os.set_blocking(pipe.fileno(), False)
+        leaving = Counting(rig, a, QEMU, *options, "-trace", "virtio_notify_irqfd", "-D", log)
+        arriving = Counting(rig, b, QEMU, *options, incoming=True)
+        leaving.await_counting()
+        leave_a_read_under_way(disk := Disk(leaving, "blk"))
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(pipe.fileno(), b"\n")
+        (delay := threading.Timer(1.5, pipe.read)).start()
+        with held_before_the_handover(a, b):
+            delay.join()
+            if ending == "cancelled":
+                a.cancel("db1")
+        assert a.wait("db1").outcome == ending
+        disk.vm = arriving if ending == "completed" else leaving
+        disk.vm.await_counting()
+        assert disk.is_done() and disk.has_interrupted()

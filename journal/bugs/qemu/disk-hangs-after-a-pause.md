@@ -23,6 +23,6 @@ QEMU 7.2 alone loses them too once its I/O thread is made late. With MSI-X, a mo
 
 **Fix.** Right after QEMU has stopped its devices, and before it saves them, the adapter repeats the interrupts of each virtio-blk and virtio-scsi device. With MSI-X it sends every queue's message. A line it raises only if the device's status register says that an interrupt is due: firmware polls, and would leave a shared line up. It does so at any stop, since a paused VM may move later.
 
-QEMU 7.2 sets that register a few instructions after it has taken the interrupt off its list. An I/O thread that stalls just there could still lose one, for a guest without MSI-X. That was not seen.
+QEMU 7.2 sets that register a few instructions after it has taken the interrupt off its list. An I/O thread that stalls just there could still lose one, for a guest without MSI-X. That [has since been seen, and cured](late-io-thread-lost-an-interrupt.md).
 
 **Tests.** `test_an_io_thread_that_is_late_loses_no_interrupt`, of whose 16 cases 7 or 8 fail without the fix, and `test_a_line_on_which_nothing_is_due_stays_low`. The Linux guest that first showed it hung after 68 pairs of `stop` and `cont` without the fix, and did not in 1,031 with it.

@@ -1,5 +1,7 @@
 #include "vmm/qemu/interrupts.h"
 
+#include <unistd.h>
+
 #include "vmm/qemu/inspection.h"
 
 namespace pageferry::qemu {
@@ -14,6 +16,7 @@ constexpr uint16_t kNoVector = 0xffff;
 
 Result<> Interrupts::install() {
   PF_TRY(link_.check());
+  ::sem_init(&answered_, 0, 0);
   on_change_(
       [](void* self, bool running, int) {
         if (!running) static_cast<Interrupts*>(self)->repeat_all();
@@ -22,12 +25,21 @@ Result<> Interrupts::install() {
   return {};
 }
 
-bool Interrupts::has_io_thread() {
-  auto is_one = [](Object* object, void* self) -> int {
-    return static_cast<const Interrupts*>(self)->cast_(object, "iothread") != nullptr ? 1 : 0;
+// In QEMU 7.2 a thread may still be about to set a disk's status register, which repeat() goes by.
+// QEMU waits for these threads in the same way, but before it has completed the last requests.
+bool Interrupts::await_io_threads() {
+  auto await = [](Object* object, void* context) {
+    auto& self = *static_cast<Interrupts*>(context);
+    if (self.cast_(object, "iothread") == nullptr) return 0;
+    auto answer = [](void* asker) { ::sem_post(&static_cast<Interrupts*>(asker)->answered_); };
+    self.call_in_(self.loop_of_(object), answer, &self, "pageferry");
+    TEMP_FAILURE_RETRY(::sem_wait(&self.answered_));
+    self.has_io_thread_ = true;
+    return 0;
   };
-  Object* objects = resolve_("/objects", nullptr);
-  return objects != nullptr && for_each_below_(objects, is_one, this) != 0;
+  has_io_thread_ = false;
+  if (Object* objects = resolve_("/objects", nullptr)) for_each_below_(objects, await, this);
+  return has_io_thread_;
 }
 
 bool Interrupts::is_disk(Object* object) const {
@@ -36,7 +48,7 @@ bool Interrupts::is_disk(Object* object) const {
 }
 
 void Interrupts::repeat_all() {
-  if (!has_io_thread()) return;
+  if (!await_io_threads()) return;
   auto visit = [](Object* object, void* self) {
     static_cast<Interrupts*>(self)->repeat(object);
     return 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <semaphore.h>
+
 #include "vmm/qemu/devices.h"
 
 namespace pageferry::qemu {
@@ -13,7 +15,8 @@ class Interrupts {
   Result<> install();
 
  private:
-  bool has_io_thread();
+  // Returns whether there is any.
+  bool await_io_threads();
   bool is_disk(Object* object) const;
   void repeat_all();
   void repeat(Object* object) const;
@@ -31,6 +34,12 @@ class Interrupts {
   uint16_t (*vector_of_)(Object* disk, int queue) = link_("virtio_queue_vector");
   int (*uses_messages_)(Object* function) = link_("msix_enabled");
   void (*send_message_)(Object* function, unsigned vector) = link_("msix_notify");
+  void* (*loop_of_)(Object* thread) = link_("iothread_get_aio_context");
+  void (*call_in_)(void* loop, void (*)(void* context), void* context,
+                   const char* name) = link_("aio_bh_schedule_oneshot_full");
+
+  sem_t answered_;
+  bool has_io_thread_ = false;
 };
 
 }  // namespace pageferry::qemu
