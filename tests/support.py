@@ -91,15 +91,20 @@ def is_stopped(process):
     return all(") T " in stat for stat in procfs.threads(process.pid, "stat").values())
 
 
-def file_on_a_full_tmpfs(rig, content):
-    """Returns the file, and a function that takes whatever room the tmpfs has got back."""
+def own_tmpfs(rig, size):
     (folder := rig.directory / "tmpfs").mkdir()
-    script = f'mount -t tmpfs -o size={len(content)} tmpfs "$0" && touch "$0/up" && exec sleep inf'
+    script = f'mount -t tmpfs -o size={size} tmpfs "$0" && touch "$0/up" && exec sleep inf'
     holder = rig.adopt(
         Process(["unshare", "--mount", "sh", "-c", script, folder], rig.directory / "tmpfs.log")
     )
     folder = Path(f"/proc/{holder.pid}/root{folder}")
     wait_until((folder / "up").exists, "the tmpfs")
+    return folder
+
+
+def file_on_a_full_tmpfs(rig, content):
+    """Returns the file, and a function that takes whatever room the tmpfs has got back."""
+    folder = own_tmpfs(rig, len(content))
     file = open(folder / "memory", "w+b", buffering=0)
     file.write(content)
     return file, lambda size: (folder / "filler").write_bytes(bytes(size))

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -40,6 +41,7 @@ Result<GuestMemory> GuestMemory::open(std::span<const RegionFile> regions) {
   memory.layout_ = PF_TRY(validate_regions(regions));
   for (const auto& [fd, offset, bytes, vmm_address, numa] : regions) {
     Fd copy = PF_TRY(duplicate(fd.get()));
+    memory.ids_.push_back(PF_TRY(FileId::of(copy)));
     memory.files_.push_back({std::move(copy), offset, bytes, vmm_address, numa});
   }
   return memory;
@@ -97,17 +99,32 @@ Result<> GuestMemory::prepare_for_arrival(const Puncher& puncher) const {
   return puncher.punch(holes);
 }
 
-Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes) const {
+uint64_t GuestMemory::small_bytes_on(dev_t device) const {
+  uint64_t bytes = 0;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (has_small_pages(region) && ids_[region].device == device) bytes += files_[region].bytes;
+  }
+  return bytes;
+}
+
+Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes,
+                                 std::span<const Promise> others) const {
   uint64_t needed = 0;
   uint64_t room = 0;
+  std::set<dev_t> devices;
   for (size_t region = 0; region < files_.size(); ++region) {
-    if (!has_small_pages(region)) continue;
-    const RegionFile& file = files_[region];
+    dev_t device = ids_[region].device;
+    if (!has_small_pages(region) || !devices.insert(device).second) continue;
     struct statfs system{};
-    bool limited = ::fstatfs(file.fd.get(), &system) == 0 && system.f_blocks != 0;
-    room += limited ? std::min(file.bytes, system.f_bavail * kBlockBytes) : file.bytes;
-    needed += file.bytes;
+    if (::fstatfs(files_[region].fd.get(), &system) != 0)
+      return fail_errno("measuring the room for guest memory");
+    uint64_t left = system.f_blocks != 0 ? system.f_bavail * kBlockBytes : UINT64_MAX;
+    for (const Promise& other : others)
+      left -= std::min({left, other.bytes, other.memory->small_bytes_on(device)});
+    room += std::min(left, small_bytes_on(device));
+    needed += small_bytes_on(device);
   }
+  for (const Promise& other : others) free_bytes -= std::min(free_bytes, other.bytes);
   needed -= std::min(needed, hole_bytes);
   if (needed > std::min(room, free_bytes)) return std::unexpected(no_room_for(format_size(needed)));
   return {};
@@ -151,7 +168,11 @@ Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> 
 uint64_t GuestMemory::allocated_bytes(size_t region) const {
   struct stat status{};
   if (::fstat(files_[region].fd.get(), &status) != 0) return 0;
-  return std::min<uint64_t>(status.st_blocks * S_BLKSIZE, files_[region].bytes);
+  uint64_t bytes = status.st_blocks * S_BLKSIZE;
+  for (size_t earlier = 0; earlier < region; ++earlier) {
+    if (ids_[earlier] == ids_[region]) bytes -= std::min(bytes, files_[earlier].bytes);
+  }
+  return std::min(bytes, files_[region].bytes);
 }
 
 uint64_t GuestMemory::hole_bytes() const {

@@ -8,6 +8,7 @@
 #include "memory/layout.h"
 #include "memory/puncher.h"
 #include "memory/region_file.h"
+#include "os/descriptor.h"
 
 namespace pageferry {
 
@@ -45,9 +46,15 @@ class GuestMemory {
   // policy says from now on.
   Result<> prepare_for_arrival(const Puncher& puncher = {}) const;
 
+  // The small pages that another arriving VM has yet to take, which the kernel calls free.
+  struct Promise {
+    const GuestMemory* memory = nullptr;
+    uint64_t bytes = 0;
+  };
   // Destination: fails unless the regions of small pages have room for all but `hole_bytes`, both
-  // in their file systems and in `free_bytes` of memory. It reserves nothing.
-  Result<> check_room(uint64_t hole_bytes, uint64_t free_bytes) const;
+  // in their file systems and in `free_bytes` of memory, beside the `others`. It reserves nothing.
+  Result<> check_room(uint64_t hole_bytes, uint64_t free_bytes,
+                      std::span<const Promise> others) const;
 
   // Destination: allocates what is missing, as zeros, and maps all of it for writing. What the
   // extent already holds is kept. The offset is a multiple of 4 KiB. kInvalid means that the
@@ -66,7 +73,8 @@ class GuestMemory {
   // kernel has lost a page, as to a memory error.
   Result<> peek(size_t region, uint64_t offset, std::span<std::byte> into) const;
 
-  // The memory that the region's file holds now, up to the region's size.
+  // The memory that the region's file holds now, up to the region's size. What a file of several
+  // regions holds is counted once, for the first of them that have room for it.
   uint64_t allocated_bytes(size_t region) const;
 
   // How much of the regions of small pages is not allocated.
@@ -90,9 +98,11 @@ class GuestMemory {
   void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;
+  uint64_t small_bytes_on(dev_t device) const;
 
   VmmLayout layout_;
   std::vector<RegionFile> files_;
+  std::vector<FileId> ids_;
   std::vector<GuardedMapping> mappings_;
 };
 
