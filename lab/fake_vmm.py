@@ -72,6 +72,8 @@ class FakeVmm:
         self.commands, self.hangs_at, self.loaded = [], hangs_at, None
         self.truncates = list(truncates)
         self.traits = traits and memfd(traits.encode(), sealed=True)
+        self.may_describe = threading.Event()
+        self.may_describe.set()
         # With a ticket it has a manager, and keeps the latest (request, phase, reason).
         self.ticket, self.progress = ticket, None
         self.mapping = mmap.mmap(self.memory.fileno(), self.size)
@@ -119,6 +121,7 @@ class FakeVmm:
                     self.progress = request, phase, packet[92:].decode()
                     continue
                 if command == DESCRIBE and self.traits:
+                    self.may_describe.wait()
                     self._send(message(REPLY, bytes([False, True])), [self.traits])
                     continue
                 if command in (TIME_CALLBACKS, DESCRIBE, ASK_FENCE):

@@ -12,7 +12,10 @@ from rig.network import loopback_address
 from shims import preloading
 from staging import Staged
 from support import QUERIES, assert_healthy, is_stopped, spec
-from wire import MAX_STATE, Stage
+from wire import BLOCK, MAX_STATE, Stage
+
+# They end a source's ledger, each behind a word with its size.
+STATE_AND_TRAITS = MAX_STATE + 5 * BLOCK + 8
 
 WANT_VM = 1
 
@@ -101,7 +104,7 @@ def forget_the_state(vmm):
         with contextlib.suppress(FileNotFoundError):
             if "pageferry-ledger" in os.readlink(link):
                 with open(procfs.borrow(link), "r+b", buffering=0) as ledger:
-                    os.pwrite(ledger.fileno(), bytes(8), link.stat().st_size - MAX_STATE - 8)
+                    os.pwrite(ledger.fileno(), bytes(8), link.stat().st_size - STATE_AND_TRAITS)
 
 
 def restart_and_kill_at_the_second_pause(host, vmm, keeps_state=False):

@@ -23,6 +23,7 @@ void declare(CLI::App& app, Options& options, Texts& texts) {
   app.add_option("--socket", options.socket, "The agent's socket for VMMs");
   app.add_option("--disk", options.disk, "A file that stands for its disk, for the fence")
       ->envname("PAGEFERRY_GUEST_DISK");
+  app.add_option("--describe", options.description, "Describe the machine with this text");
   app.add_option("--seed", texts.seed, "Seeds all data and all draws");
   app.add_option("--truth", options.truth_path, "A file on tmpfs that the VM's guests share");
   app.add_flag("--incoming", options.memory.incoming, "Wait for the VM rather than boot it");

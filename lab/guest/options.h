@@ -15,6 +15,7 @@ struct Options {
   std::string name;
   std::string socket;
   std::string disk;
+  std::string description;
   std::string truth_path;
   std::string control_path;
   std::vector<std::pair<std::string, std::string>> tripwires;

@@ -47,7 +47,7 @@ pageferry_library(agent
     migration/offer_note.cc
     migration/probes.cc
     migration/acceptor.cc
-    migration/steering.cc
+    migration/shelf.cc migration/steering.cc
     dry_run/agreement.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc

@@ -78,8 +78,10 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
   });
 }
 
-wire::Prospect Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
-  wire::Prospect prospect = prospect_for(host_, hello, peer);
+wire::Frame Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
+  Result<wire::Prospect> known = prospect_for(host_, hello, peer);
+  if (!known) return reject(known.error().kind != Error::Kind::kNotFound, known.error().message);
+  wire::Prospect prospect = *std::move(known);
   auto runs_in_postcopy = [&](const auto& migration) {
     return migration->vm_name() == hello.vm.view() &&
            ownership::has_taken_vm_in(migration->record());

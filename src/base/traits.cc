@@ -98,14 +98,14 @@ Traits Traits::parse(std::string_view text) {
 std::string Traits::text() const {
   std::string text;
   auto add = [&](std::string_view name, const std::string& value) {
-    std::string line = fmt::format("{}={}\n", name, value);
+    std::string line = fmt::format("{}{}={}", text.empty() ? "" : "\n", name, value);
     if (!value.empty() && text.size() + line.size() <= kMaxBytes) text += line;
   };
   add(kCpu, fmt::format("{}", fmt::join(cpu, " ")));
   add(kNative, is_native ? "yes" : "");
   add(kLeftOut, fmt::format("{}", fmt::join(left_out, " ")));
-  add(kHostCpu, fmt::format("{}", fmt::join(host_cpu, " ")));
   for (const auto& [name, value] : things) add(name, value);
+  add(kHostCpu, fmt::format("{}", fmt::join(host_cpu, " ")));
   return text;
 }
 
@@ -116,7 +116,7 @@ Result<> check_can_run(const Traits& source, const Traits& destination) {
                 "a host that has them, or restart the VM with a CPU model that both hosts have",
                 list_of(missing));
   }
-  if (destination.things.empty()) return {};
+  if (!destination.are_told()) return {};
   // One that differs is more often the cause than one that is absent.
   for (bool must_be_there : {false, true}) {
     for (const auto& [name, value] : source.things) {

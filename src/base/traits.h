@@ -18,8 +18,11 @@ struct Traits {
 
   // It takes any text, and passes over lines that have no name.
   static Traits parse(std::string_view text);
-  // Things that would take it over kMaxBytes are left out, and so are not asked of a destination.
+  // Lines that would take it over kMaxBytes are left out. All that a VMM has told in so many bytes
+  // fits, since the host's flags come last.
   std::string text() const;
+  // Whether a VMM has told anything.
+  bool are_told() const { return !cpu.empty() || !things.empty(); }
 
   // What the vCPUs really have. It is empty if the VMM has told nothing.
   Features cpu;

@@ -31,6 +31,19 @@ TEST(Traits, TheirTextIsBoundedAndHasOnlyWholeLines) {
   EXPECT_EQ(obstacle(Traits::parse(traits.text()), traits), "");
 }
 
+TEST(Traits, TheHostsFlagsPushOutNothingThatAVmmHasTold) {
+  std::string last = "\nthe TPM=2.0", text = "a=";
+  text.resize(Traits::kMaxBytes - last.size(), 'x');
+  Traits traits = Traits::parse(text + last);
+  traits.host_cpu = {"fpu"};
+  EXPECT_EQ(Traits::parse(traits.text()).things, traits.things);
+}
+
+TEST(Traits, ADestinationThatTellsOnlyOfItsCpuLacksAllElse) {
+  EXPECT_THAT(obstacle({.cpu = {"sse2"}, .things = {{"the TPM", "2.0"}}}, {.cpu = {"sse2"}}),
+              HasSubstr("the TPM is 2.0 at the source, and absent"));
+}
+
 TEST(Traits, OnlyAPoorerCpuIsRefused) {
   Traits poor{.cpu = {"sse2"}}, rich{.cpu = {"avx2", "bmi1", "sse2"}};
   EXPECT_EQ(obstacle(poor, rich), "");

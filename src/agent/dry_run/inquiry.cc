@@ -41,6 +41,8 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
     return Inquiry{*prospect, now() - asked};
   }
   const auto* reject = std::get_if<wire::Reject>(answer);
+  if (reject != nullptr && !reject->for_good)
+    return fail(Error::Kind::kNotFound, "{}", reject->reason.view());
   if (reject != nullptr) return fail("{}", reject->reason.view());
   return fail("its agent sent a frame that is out of place");
 }
@@ -130,9 +132,10 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .traits = traits.text(),
                     .purpose = wire::Purpose::kDryRun};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
-  if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
+  if (!urgent)
+    return fail(urgent.error().kind, "asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
-  if (!bulk) return fail("asking on its bulk port: {}", bulk.error().message);
+  if (!bulk) return fail(bulk.error().kind, "asking on its bulk port: {}", bulk.error().message);
   urgent->round_trip = std::min(urgent->round_trip, bulk->round_trip);
   return urgent;
 }
@@ -162,16 +165,17 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
               vmm.name(), move->peer.view());
 }
 
-wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
-                            const std::filesystem::path& root) {
+Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
+                                    const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
                                       !host.config.launcher.command.empty() &&
                                       hello.ticket == Ticket{}};
   prospect.runs_vm = host.vms.runs(hello.vm.view());
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
-  Result<> can_run = check_can_run(Traits::parse(hello.traits),
-                                   on_this_host(vmm ? (*vmm)->traits() : Traits(), root));
+  const Traits theirs = Traits::parse(hello.traits);
+  Traits ours = vmm && !hello.traits.empty() ? PF_TRY((*vmm)->traits()) : Traits();
+  Result<> can_run = check_can_run(theirs, on_this_host(std::move(ours), root));
   if (!can_run && (vmm || prospect.launches))
     prospect.obstacle = std::string_view(can_run.error().message);
 

@@ -26,7 +26,8 @@ Result<> check_has_not_just_left(Host& host, const VmmSession& vmm);
 
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
 // where proc and sys are mounted.
-wire::Prospect prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
-                            const std::filesystem::path& root = "/");
+// It fails while the VMM that waits has yet to describe its machine.
+Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
+                                    const std::filesystem::path& root = "/");
 
 }  // namespace pageferry

@@ -17,7 +17,7 @@ TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
 
   wire::Hello hello{.vm = std::string_view("db"),
                     .shapes = {{30 * kGiB, kGiB}, {kGiB, 2 * kMiB}, {6 * kGiB, kGiB}}};
-  wire::Prospect prospect = prospect_for(host, hello, "host-a", root.path());
+  wire::Prospect prospect = prospect_for(host, hello, "host-a", root.path()).value();
   EXPECT_TRUE(prospect.launches);
   EXPECT_THAT(prospect.pools,
               testing::ElementsAre(Pool{2 * kMiB, kGiB, 0}, Pool{kGiB, 36 * kGiB, 35 * kGiB}));

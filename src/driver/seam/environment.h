@@ -73,7 +73,8 @@ class DestinationEnvironment : public virtual Environment {
     std::move_only_function<std::optional<Error>()> failure;
   };
 
-  // Takes the VMM that waits for the VM. kNotFound means that none does yet.
+  // Takes the VMM that waits for the VM. kNotFound means that none does yet, and null that
+  // one does which has yet to describe its machine.
   virtual Result<std::unique_ptr<ArrivingVm>> claim_vm() = 0;
   // Whether another migration has claimed a VMM for this VM.
   virtual bool is_vm_claimed() = 0;
