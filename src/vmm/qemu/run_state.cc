@@ -43,7 +43,7 @@ Result<> RunState::install() {
                            return 0;
                          },
                      .context = this};
-  on_migration_step_(&migration_step_);
+  if (on_migration_step_ != nullptr) on_migration_step_(&migration_step_);
   return {};
 }
 

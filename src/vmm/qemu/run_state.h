@@ -52,7 +52,8 @@ class RunState {
   void (*on_shutdown_request_)(Notifier*) = link_("qemu_register_shutdown_notifier");
   void (*on_suspend_)(Notifier*) = link_("qemu_register_suspend_notifier");
   int (*start_all_but_vcpus_)(bool steps) = link_("vm_prepare_start");
-  void (*on_migration_step_)(Notifier*) = link_("precopy_add_notifier");
+  // Only a debugger makes this necessary, so a QEMU that lacks it can still move.
+  void (*on_migration_step_)(Notifier*) = exported<void(Notifier*)>("precopy_add_notifier");
 
   const Exports& qemu_;
   std::function<void()> on_start_;
