@@ -18,8 +18,9 @@ class KnownIssue(AssertionError):
     pass
 
 
-def known_issue(reason):
-    return pytest.mark.xfail(reason=reason, raises=KnownIssue, strict=True)
+def known_issue(reason, is_certain=True):
+    """Only a time that is missed is not certain, since a faster machine may keep it."""
+    return pytest.mark.xfail(reason=reason, raises=KnownIssue, strict=is_certain)
 
 
 @contextlib.contextmanager

@@ -12,6 +12,7 @@ import pytest
 from fleet.machine import FLEETLOCK_PORT
 from fleets import CELL, Forwarder, await_grant, fail_over, fake_domain, give_back, happens
 from fleets import ROLLOUT, refusal, start_fleet
+from known import known_issue, the_known_issue
 from rig import RigError, wait_until
 from rig.host import write_toml
 from rig.network import loopback_address
@@ -19,7 +20,7 @@ from rig.process import Process
 from support import TAKEN, reload
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
-BELIEVES_HOSTS = pytest.mark.xfail(reason="nothing tells a false report of a move from a true one")
+BELIEVES_HOSTS = known_issue("nothing tells a false report of a move from a true one")
 
 
 @pytest.mark.parametrize("fault", ["failover", "empty_disk"])
@@ -157,7 +158,8 @@ def test_a_host_cannot_put_off_anothers_reboot_by_a_move_that_never_comes(rig, i
             evil.host.kill()
             wait_until(lambda: plane.cli("uncordon", "evil", "--dead").returncode == 0, "silence")
             await_grant(a)
-        assert happens(lambda: a.ask("pre-reboot")[0] == 200, 5)
+        with the_known_issue():
+            assert happens(lambda: a.ask("pre-reboot")[0] == 200, 5)
 
 
 def test_an_old_uncordon_that_comes_late_ends_no_later_drain(rig):

@@ -17,6 +17,7 @@ from pathlib import Path
 import fake_vmm
 import pytest
 from fake_vmm import ATTACH, END, REPLY, FakeVmm, message
+from known import known_issue, the_known_issue
 from rig import procfs, wait_until
 from rig.network import loopback_address
 from rig.process import Process
@@ -301,7 +302,7 @@ def offer_huge_pages(host, file):
     return connection
 
 
-WINS_THE_RACE = pytest.mark.xfail(reason="mmap() takes the file's lock with our own locked")
+WINS_THE_RACE = known_issue("mmap() takes the file's lock with our own locked", is_certain=False)
 
 
 @pytest.mark.parametrize("begins", ["before", pytest.param("meanwhile", marks=WINS_THE_RACE)])
@@ -335,7 +336,8 @@ def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else
         zeroing.kill()
         wait_until(lambda: "tenant" in a.vms(), "the tenant to get in once it has let go")
         connection.close()
-    assert waited < 5, "the queue for that lock takes some 15 s"
+    with the_known_issue():
+        assert waited < 5, "the queue for that lock takes some 15 s"
 
 
 def test_a_lock_that_is_had_only_by_jumping_its_queue_is_not_taken_for_free(rig):
@@ -460,7 +462,7 @@ int main(void) {
 """
 
 
-@pytest.mark.xfail(reason="ledgers are touched under the lock that all leaving VMs share")
+@known_issue("ledgers are touched under the lock that all leaving VMs share", is_certain=False)
 def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
     collapser = rig.directory / "collapser"
     subprocess.run(["cc", "-o", collapser, "-xc", "-"], input=COLLAPSER, text=True, check=True)
@@ -476,7 +478,8 @@ def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
     wait_until(lambda: "ready" in collapsing.log.read_text(), "the mappings")
     time.sleep(15)
     collapsing.kill()
-    assert b.status(vm.name).faults.max_ms < 500
+    with the_known_issue():
+        assert b.status(vm.name).faults.max_ms < 500
 
 
 def can_punch(ledger):

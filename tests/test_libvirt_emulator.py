@@ -105,7 +105,7 @@ def test_libvirt_11_moves_a_domain_on_pageferry_and_never_in_the_clear(rig):
 
 def test_shared_memory_in_a_plain_file_is_the_users_choice_of_qemus_own_migration(rig):
     if subprocess.check_output(["stat", "-fc", "%T", rig.directory]).strip() == b"tmpfs":
-        pytest.xfail("the lab's folder is on tmpfs")
+        pytest.skip("the lab's folder is on tmpfs")
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
     domain = LoadedDomain(cloud, memory="small")
     domain.fields["backing"] = "<source type='file'/><access mode='shared'/>"

@@ -11,11 +11,6 @@ from test_fleet_answers import drain_into_postcopy
 pytestmark = pytest.mark.heavy
 
 
-def is_open(case, reason):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    return pytest.param(case, marks=mark)
-
-
 def await_vmm(host):
     wait_until(lambda: [vm for vm in host.vms().values() if vm.state == "running"], "the VMM")
 

@@ -7,6 +7,7 @@ import signal
 import pytest
 from counting import Counting
 from fleets import happens
+from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from relay import Relay
@@ -137,7 +138,7 @@ def test_a_destination_that_waits_for_the_lock_loses_nothing(rig, a, b, monkeypa
         (arriving if then == "it passes" else leaving).await_counting()
 
 
-@pytest.mark.xfail(reason="only a start under today's library leaves a mark", strict=True)
+@known_issue("only a start under today's library leaves a mark")
 def test_no_copy_runs_after_a_boot_without_the_adapter(rig, a, b, disk):
     with loaded(rig, a, b, QEMU, disk) as (leaving, _, move, _):
         fresh = Counting(rig, rig.host("c"), QEMU, *disk, alone=True)
@@ -145,7 +146,8 @@ def test_no_copy_runs_after_a_boot_without_the_adapter(rig, a, b, disk):
         end(fresh)
         before = leaving.count()
         a.cli("cancel", move)
-        assert not happens(lambda: leaving.count() != before, 10)
+        with the_known_issue():
+            assert not happens(lambda: leaving.count() != before, 10)
 
 
 def test_the_directory_refuses_a_boot_while_the_vm_runs(rig, a, b, monkeypatch):

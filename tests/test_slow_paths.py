@@ -6,6 +6,7 @@ import threading
 import time
 
 import pytest
+from known import known_issue, the_known_issue
 from rig import Endpoint, wait_until
 from rig.network import loopback_address
 from rig.units import MiB
@@ -33,7 +34,7 @@ def test_no_lane_is_given_up_while_tcp_waits_for_a_round_trip(rig, round_trip_ms
     assert_moved(vm, a, b, leaving, arriving)
 
 
-@pytest.mark.xfail(reason="a cut cannot be told from TCP's own wait for a round trip")
+@known_issue("a cut cannot be told from TCP's own wait for a round trip")
 def test_a_cut_of_a_long_path_is_noticed_within_link_silence(rig):
     rig.config |= {"link.rate": "1Gbit", "link.silence": "1s", "log_level": "debug"}
     a, b = (rig.host(name, own_network=True) for name in "ab")
@@ -44,7 +45,8 @@ def test_a_cut_of_a_long_path_is_noticed_within_link_silence(rig):
     a.wait(vm.name, lambda now: now.passes > 0)
     link.fault("blackhole", for_ms=5000)
     wait_until(lambda: "nothing heard" in b.log.read_text(), "the silence to be noticed")
-    assert "nothing heard for 800 ms" in b.log.read_text()
+    with the_known_issue():
+        assert "nothing heard for 800 ms" in b.log.read_text()
 
 
 # The first is the control.

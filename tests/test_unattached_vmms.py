@@ -6,6 +6,7 @@ import time
 
 import pytest
 from fleets import SEES_EVERY_PROCESS, await_grant, happens, refusal, start_fleet
+from known import known_issue, the_known_issue
 from rig import PROGRAMS, wait_until
 from rig.process import Process
 from staging import SMALL, Staged
@@ -76,19 +77,21 @@ def test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up
     await_grant(a)
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a VMM that has given up root")
+@known_issue("it cannot be told from a VMM that has given up root")
 def test_a_stranger_who_poses_as_a_vmm_cannot_keep_a_host_from_rebooting(rig):
     plane, a = start_fleet(rig, dict(a=[]))
     pose_as_a_vmm(rig, a.host)
-    assert happens(lambda: a.ask("pre-reboot")[0] == 200, 10)
+    with the_known_issue():
+        assert happens(lambda: a.ask("pre-reboot")[0] == 200, 10)
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a VMM that has given up root")
+@known_issue("it cannot be told from a VMM that has given up root")
 def test_a_stranger_who_starts_while_the_agent_is_down_cannot_pass_for_a_vmm(rig, a):
     a.kill()
     pose_as_a_vmm(rig, a)
     a.start()
-    assert not doubt(a)
+    with the_known_issue():
+        assert not doubt(a)
 
 
 @pytest.mark.skipif(

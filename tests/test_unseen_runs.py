@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 from fleets import happens
+from known import known_issue, the_known_issue
 from relay import final_memory, nothing
 from rig import RigError, wait_until
 from rig.api import ApiError
@@ -231,7 +232,7 @@ def test_an_offer_whose_keeper_has_died_is_not_handed_over_after_an_unseen_boot(
     assert not move.arriving.events("resumed")
 
 
-@pytest.mark.xfail(reason="such a boot leaves no trace", raises=AssertionError, strict=True)
+@known_issue("such a boot leaves no trace")
 def test_nor_is_a_vm_after_a_boot_by_a_vmm_that_cannot_see_the_notice(rig, a, b):
     (folder := rig.directory / "container").mkdir()
     confined = SimpleNamespace(name="a", vmm_socket=folder / "vmm.sock", wrapper=[])
@@ -242,7 +243,8 @@ def test_nor_is_a_vm_after_a_boot_by_a_vmm_that_cannot_see_the_notice(rig, a, b)
         end(rig.vm(SMALL, name=move.vm.name).boot(confined))
         a.start()
         move.go_on()
-        assert b.wait(move.id).outcome != "completed"
+        with the_known_issue():
+            assert b.wait(move.id).outcome != "completed"
 
 
 @pytest.mark.parametrize("first", ["nothing", "a restart", "a wrong port"])
