@@ -25,6 +25,8 @@ class Departure final : public Job {
 
   Answer answer(const std::string& command) override;
   void handle_connection();
+  // A guest that ran has stopped, on this command of libvirt's if it has given one.
+  void handle_stop(std::string_view command) { was_suspended_ |= command == "stop"; }
   void handle_qemu_status(const std::string& status) override;
   Result<> regain_disks() override;
   void handle_progress(const Progress& progress) override;
@@ -77,6 +79,7 @@ class Departure final : public Job {
   bool asks_for_vm_ = false;  // Unless all of it has been offered.
   bool deserted_ = false;     // libvirt has ended its job, and so will not end QEMU.
   bool has_reconnected_ = false;
+  bool was_suspended_ = false;
   bool owes_cont_ = false;  // It has been answered, and waits for the end of libvirt's job.
 
   std::optional<std::string> obstacle_;

@@ -528,6 +528,19 @@ TEST_F(Leaving, AnotherCallersCapabilitiesDoNotEndLibvirtsJob) {
   EXPECT_TRUE(wants_vm());
 }
 
+TEST_F(Leaving, ADomainThatWasSuspendedInMidMoveRunsIfItStaysBeforeItIsOfferedWhole) {
+  for (bool is_offered : {false, true}) {
+    run_to_precopy();
+    dialogue.handle_libvirt_line(to_line({{"execute", "stop"}, {"id", "stop"}}));
+    qemu_sends({{"event", "STOP"}});
+    pause();
+    for (const char* status : {"device", "completed"}) qemu_shows(status);
+    if (is_offered) agent_says(PAGEFERRY_PHASE_OFFERED);
+    agent_says(PAGEFERRY_PHASE_STAYED);
+    EXPECT_EQ(std::ranges::count(to_qemu, "cont"), is_offered ? 0 : 1);
+  }
+}
+
 TEST_F(Leaving, AStopTakesSuchAContBack) {
   run_to_offer();
   for (const char* name : {"cont", "stop"}) command(name);

@@ -1,0 +1,114 @@
+"""libvirt hears "completed" at the save. What a move that fails after that leaves behind."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+import test_libvirt
+import test_libvirt_11
+from fleets import happens
+from known import known_issue, the_known_issue
+from libvirt import Move
+from libvirt.host import QEMU_UID
+from rig import wait_until
+from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer
+from test_libvirt_handover import let_it_claim, runs_on
+from test_libvirt_last_steps import await_virsh
+
+pytestmark = pytest.mark.heavy
+
+cloud, newer_cloud = test_libvirt.cloud, test_libvirt_11.cloud
+
+
+def saved_behind_a_stalled_agent(move):
+    """Takes a move that crawls to its save, with the destination's agent stopped."""
+    source = move.source
+    source.virsh("migrate-setmaxdowntime", "db1", 1000)
+    source.cut()  # So that precopy cannot end before libvirtd has stopped.
+    source.virsh("migrate-setspeed", "db1", FLAT_OUT)
+    source.signal_libvirtd(signal.SIGSTOP)
+    source.mend()
+    monitor = source.monitor("db1")
+    wait_until(lambda: monitor.execute("query-migrate").get("status") == "pre-switchover", "pause")
+    move.destination.agent.pause()
+    source.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: '"status":"completed"' in move.dialogue(source), "libvirt to go on")
+
+
+def suspended_in_mid_move(cloud, *flags):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    move = Move(booted(cloud, memory="small", vcpus=1), alpha, beta, *CRAWL, *flags)
+    move.await_progress()
+    alpha.virsh("suspend", "db1")
+    return move, alpha, beta
+
+
+def test_a_suspended_domain_runs_again_though_the_destination_is_silent(cloud):
+    move, alpha, beta = suspended_in_mid_move(cloud)
+    saved_behind_a_stalled_agent(move)
+    alpha.agent.cancel("db1")
+    wait_until(lambda: alpha.state("db1").startswith("running"), "the domain to run")
+    beta.agent.resume()
+    move.fail()
+    move.domain.audit()
+
+
+@known_issue("a move that fails in the blackout leaves the domain defined at the destination")
+def test_a_domain_that_stays_is_not_defined_at_the_destination(cloud):
+    move, alpha, beta = suspended_in_mid_move(cloud, "--persistent")
+    saved_behind_a_stalled_agent(move)
+    wait_until(lambda: list(beta.folder.glob("etc/libvirt/qemu/db1.xml")), "libvirt to define it")
+    alpha.agent.cancel("db1")
+    beta.agent.resume()
+    move.process.wait()
+    with the_known_issue():
+        assert not beta.virsh("list --all --persistent --name")
+
+
+def offered_with_an_image_that_libvirt_labels(cloud):
+    """libvirt 11 can be told that a folder is shared."""
+    alpha, beta = hosts = cloud.hosts("alpha", "beta")
+    for host in hosts:
+        with open(host.folder / "etc/libvirt/qemu.conf", "a") as settings:
+            settings.write(f'shared_filesystems = ["{cloud.storage}"]\n')
+        host.kill_libvirtd()
+        host.start_libvirtd()
+    image = cloud.storage / "data.qcow2"  # QEMU opens such a one for writing only as it takes it.
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", image, "1M"], check=True)
+    image.chmod(0o644)
+    disk = f"<disk><driver type='qcow2'/><source file='{image}'/><target dev='vdb'/></disk>"
+    domain = booted(cloud, memory="small", vcpus=1, devices=disk)
+    return held_at_the_offer(domain, alpha, beta), alpha, beta, image
+
+
+def await_clean_up(host):
+    wait_until(lambda: (host.state("db1") or "shut off").startswith("shut off"), "the clean-up")
+
+
+def test_a_domain_that_cannot_have_its_image_is_said_to_have_arrived_stopped(newer_cloud):
+    move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(newer_cloud)
+    await_virsh(beta)
+    alpha.kill_qemu("db1")
+    wait_until(lambda: image.stat().st_uid != QEMU_UID, "libvirt to give the image back")
+    beta.signal_libvirtd(signal.SIGCONT)
+    alpha.agent.wait("db1")
+    assert alpha.agent.cli("status", "db1", "--watch").returncode == 17
+    os.chown(image, QEMU_UID, -1)
+    runs_on(beta)
+    move.domain.audit()
+
+
+@known_issue("libvirt gives a shared image back to root if it has not ended the source itself")
+def test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step(newer_cloud):
+    move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(newer_cloud)
+    alpha.agent.pause()
+    let_it_claim(beta)
+    move.process.signal(signal.SIGSTOP)
+    alpha.agent.resume()
+    wait_until(lambda: beta.state("db1") == "running (migrated)", "the arrival")
+    assert image.stat().st_uid == QEMU_UID
+    move.process.kill()
+    await_clean_up(alpha)
+    with the_known_issue():
+        assert not happens(lambda: image.stat().st_uid != QEMU_UID, 30)
