@@ -19,7 +19,8 @@ QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, wo
 | virtio | Each ring as it writes it, and each buffer as it returns it, up to the length that the device gives. That length was looked at for blk, net, scsi, serial, rng, balloon, input and gpu |
 | IDE and SCSI disks | As a transfer ends, and QEMU drains them when the VM stops |
 | xHCI and EHCI | As a packet completes |
-| e1000e, virtio-gpu's resources, kvmvapic, the displays | They read guest memory through it, or use memory of their own |
+| e1000e | [Not the checksum](e1000e-checksums-not-logged.md) that it writes into a packet that it sends |
+| virtio-gpu's resources, kvmvapic, the displays | They read guest memory through it, or use memory of their own |
 | TPM, `loader` | They write at a reset, for which the log is given up |
 | Hyper-V's SynIC | Its pages are memory of its own |
 | AHCI | Not until a port is stopped, so the adapter reports those blocks |
