@@ -82,10 +82,6 @@ def offered_with_an_image_that_libvirt_labels(cloud):
     return held_at_the_offer(domain, alpha, beta), alpha, beta, image
 
 
-def await_clean_up(host):
-    wait_until(lambda: (host.state("db1") or "shut off").startswith("shut off"), "the clean-up")
-
-
 def test_a_domain_that_cannot_have_its_image_is_said_to_have_arrived_stopped(newer_cloud):
     move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(newer_cloud)
     await_virsh(beta)
@@ -109,6 +105,6 @@ def test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step(newer_c
     wait_until(lambda: beta.state("db1") == "running (migrated)", "the arrival")
     assert image.stat().st_uid == QEMU_UID
     move.process.kill()
-    await_clean_up(alpha)
+    wait_until(lambda: "shutting down, reason=" in alpha.domain_log("db1"), "libvirt to notice")
     with the_known_issue():
         assert not happens(lambda: image.stat().st_uid != QEMU_UID, 30)

@@ -56,6 +56,8 @@ Result<> Gate::install() {
     add_initializer(hook_reset, kModuleInitMigration);
   }
   machine_built_.notify = [](Notifier*, void*) {
+    // Later, a reset might be under way, and QEMU aborts if a handler is added then.
+    exported<AddResetHandler>("qemu_register_reset")([](void*) { ++installed->resets_; }, nullptr);
     installed->has_commands_ = catching([] { return installed->commands_.install(); });
     return 0;
   };

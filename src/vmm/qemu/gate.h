@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <string_view>
@@ -52,6 +53,9 @@ class Gate {
     on_start_ = std::move(call);
   }
 
+  // How many resets have got past all devices that QEMU started with.
+  uint64_t resets() const { return resets_; }
+
   // `what` is "start" or "reset".
   void pass(std::string_view what);
   // The same for a command that may yet fail, and otherwise passes once more.
@@ -69,6 +73,7 @@ class Gate {
   Notifier machine_built_;
   RunCommands commands_{*this};
   Result<> has_commands_;
+  std::atomic<uint64_t> resets_ = 0;
   CheckedMutex mutex_;
   std::function<void()> on_start_ PF_GUARDED_BY(mutex_);
   std::condition_variable changed_;

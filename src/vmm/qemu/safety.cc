@@ -5,9 +5,12 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <new>
+#include <span>
 #include <thread>
+#include <vector>
 
 #include "base/units.h"
 
@@ -15,6 +18,7 @@ namespace pageferry::qemu {
 namespace {
 
 constexpr Duration kMemoryRetry = 2ms;
+constexpr Duration kBetweenLooks = 50us;
 
 // The other model would allocate at a thread's first use.
 [[gnu::tls_model("initial-exec")]] thread_local bool waits_for_memory = false;
@@ -65,6 +69,26 @@ Result<> start_thread(const char* name, std::move_only_function<void()> body) no
     started = fail("QEMU can start no thread for the adapter: {}", error.what());
   }
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return started;
+}
+
+Result<> check_room_for_threads(size_t count) {
+  std::vector<std::atomic<pid_t>> ids(count);
+  std::atomic<bool> may_end = false;
+  Result<> started;
+  size_t running = 0;
+  for (; running < count; ++running) {
+    started = start_thread("pf-room", [&may_end, &id = ids[running]] {
+      id = ::gettid();
+      while (!may_end) std::this_thread::sleep_for(kBetweenLooks);
+    });
+    if (!started) break;
+  }
+  may_end = true;
+  // The kernel counts a thread for a moment longer than a join would wait.
+  for (const std::atomic<pid_t>& id : std::span(ids).first(running)) {
+    while (id == 0 || ::tgkill(::getpid(), id, 0) == 0) std::this_thread::sleep_for(kBetweenLooks);
+  }
   return started;
 }
 

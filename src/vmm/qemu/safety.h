@@ -44,4 +44,8 @@ auto catching(auto step) noexcept -> decltype(step()) {
 // from a signalfd, which sees only those that no thread would take, so this thread takes none.
 Result<> start_thread(const char* name, std::move_only_function<void()> body) noexcept;
 
+// QEMU aborts if it cannot start a thread. This fails unless that many could run at once just now,
+// and returns when they have gone again.
+Result<> check_room_for_threads(size_t count);
+
 }  // namespace pageferry::qemu
