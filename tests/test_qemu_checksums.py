@@ -13,7 +13,8 @@ pytestmark = pytest.mark.heavy
 
 RING, PACKET = 4 * MiB, 5 * MiB
 UDP = bytes.fromhex(
-    "ffffffffffff 525400000001 0800  4500002e 00000000 40110000 0a000001 0a000002  00070007 001a0000"
+    "ffffffffffff 525400000001 0800"
+    "4500002e 00000000 40110000 0a000001 0a000002  00070007 001a0000"
 ).ljust(60, b"x")
 
 
