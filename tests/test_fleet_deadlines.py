@@ -1,0 +1,89 @@
+"""A drain ends, and by its deadline if the link allows that."""
+
+import time
+
+import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
+from fleets import CELL, happens
+from known import known_issue, the_known_issue
+from rig import wait_until
+
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
+
+UNMET_CAP = ["--max-postcopy", "1ms", "--no-throttle"]
+
+
+def fleet_with_a_busy_vm(rig):
+    """Its 16 MiB are rewritten faster than the link copies them. Returns the plane and its agent."""
+    plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
+    link = {"link.rate": "32Mbit", "link.max_rate": "32Mbit"}
+    where = (plane.addresses(CELL), "64MiB", link)
+    a, _ = (Machine(rig, it, CELL, it, *where, ops_per_s=40_000) for it in "ab")
+    a.vmms.boot("db", "16MiB")
+    plane.await_hosts(2)
+    return plane, a.host
+
+
+def await_move(host, number):
+    wait_until(lambda: len(host.migrations()) >= number, f"move {number}", every=0.05)
+    return sorted(host.migrations(), key=lambda move: move.started_unix_ms)[number - 1]
+
+
+@known_issue("a deadline does not cut a VM's back-off short")
+@pytest.mark.own_cores  # A planner that loses its lease forgets the back-off.
+def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
+    setbacks, back_off_s = 5, 8
+    plane, a = fleet_with_a_busy_vm(rig)
+    a.set_max_rate(0.001)
+    plane.ask("drain", "a", "--detach")
+    for number in range(1, setbacks + 1):
+        move = await_move(a, number)
+        last_setback = time.time()
+        a.cancel(move.id)
+    plane.ask("drain", "a", "--detach", "--deadline", "1ms")
+    waited_s = await_move(a, setbacks + 1).started_unix_ms / 1e3 - last_setback
+    with the_known_issue():
+        assert waited_s < back_off_s - 1
+
+
+@known_issue("a deadline is found to be at risk too late for a busy VM")
+def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
+    wire_s = 4.2
+    plane, a = fleet_with_a_busy_vm(rig)
+    drain = ["drain", "a", "--detach", *UNMET_CAP, "--give-up-after", "1h"]
+    plane.ask(*drain)
+    move = a.wait(await_move(a, 1).id, lambda move: move.passes >= 2)
+    plane.cli("drain", "a", "--dry-run")  # This waits for a fresh report.
+    deadline = time.time() + 9
+    plane.ask(*drain, "--deadline", "9s")
+    a.wait(move.id, lambda move: move.phase != "precopy")
+    left_s = deadline - time.time()
+    with the_known_issue():
+        assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
+
+
+@known_issue("a drain waits for a link that a dead host's moves hold")
+def test_a_drain_passes_over_a_host_whose_link_never_frees(rig):
+    plane = ControlPlane(rig, [CELL], 1, {"big_vm": "16MiB"}, etcd_folder=rig.truths)
+    where = (plane.addresses(CELL), "128MiB")
+    a, b, c, _ = (Machine(rig, it, CELL, it, *where, ops_per_s=1) for it in "abcd")
+    for machine, count in (a, 2), (c, 5):
+        for n in range(count):
+            machine.vmms.boot(f"{machine.name}{n}", "16MiB")
+    plane.await_hosts(4)
+    wait_until(lambda: sum(h["vms"] for h in plane.hosts().values()) == 7, "VMs", every=0.2)
+
+    a.host.set_max_rate(0.001)
+    plane.ask("cordon", "c"), plane.ask("cordon", "d")
+    plane.ask("drain", "a", "--detach", "--deadline", "1ms")
+    wait_until(lambda: len(b.vmms.needed()) == 2, "both VMs to be in postcopy")
+    a.host.kill(), a.host.kill_keepers(), a.vmms.end_all()
+    wait_until(lambda: plane.hosts()["a"]["silent"], "the planner to miss it", every=0.2)
+    assert [move.phase for move in b.host.migrations() if not move.outcome] == ["postcopy"] * 2
+
+    plane.ask("uncordon", "d")
+    plane.ask("drain", "c", "--detach", "--deadline", "1ms")
+    is_drained = happens(lambda: not c.vmms.needed(), 10)
+    with the_known_issue():
+        assert is_drained, sorted(c.vmms.needed())

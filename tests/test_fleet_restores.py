@@ -1,0 +1,116 @@
+"""A cell after a restore of etcd, or a repair of its hosts' disks."""
+
+import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
+from fleets import CELL, fail_over, happens, start_fleet
+from known import known_issue, the_known_issue
+from rig import wait_until
+
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
+
+
+def doubts(plane):
+    return str(plane.ask("hosts")[0]["doubts"] or "")
+
+
+def await_quorum(member):
+    wait_until(lambda: member.ctl("get", "x").returncode == 0, "etcd's quorum", every=0.2)
+
+
+def save(rig, member):
+    snapshot = rig.directory / "snapshot.db"
+    member.ctl("snapshot", "save", snapshot).check_returncode()
+    return snapshot
+
+
+def copy_of(machine):
+    return machine.host.config["state_dir"] / "fleet.intent"
+
+
+@known_issue("old members of a restored etcd elect a second planner")
+def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
+    plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
+    Machine(rig, "a", CELL, "a", plane.addresses(CELL), "64MiB")
+    plane.await_hosts(1)
+    (*lost, last), (returning, surviving) = plane.etcd, plane.planners[CELL]
+    snapshot = save(rig, last)
+    for daemon in plane.daemons():
+        daemon.kill()
+    last.restore(snapshot, alone=True)
+    last.start()
+    # The operator tells the planner that is still there. The other one's host is off.
+    settings = surviving.config_file.read_text()
+    for member in lost:
+        assert f'"{member.address}", ' in settings
+        settings = settings.replace(f'"{member.address}", ', "")
+    surviving.config_file.write_text(settings)
+    surviving.start()
+    plane.await_hosts(1)
+
+    for member in lost:
+        member.start()
+    await_quorum(lost[0])
+
+    def takes_office():
+        """A planner that finds the old members slow goes on to the restored one, and stays."""
+        returning.kill()
+        seen = len(returning.events())
+        returning.start()
+        return happens(lambda: "active" in [it["event"] for it in returning.events()[seen:]], 20)
+
+    has_taken_office = any(takes_office() for _ in range(4))
+    are_both_active = has_taken_office and happens(surviving.is_active, 60)
+    with the_known_issue():
+        assert not are_both_active
+
+
+@known_issue("a planner overwrites the evidence of a lost change before it has stored the loss")
+def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):
+    plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
+    etcd = plane.etcd[0]
+    snapshot = save(rig, etcd)
+    c.host.kill()
+    plane.ask("cordon", "a")
+
+    def restore_without_the_witnesses():
+        a.host.kill(), b.host.kill()
+        etcd.restore(snapshot)
+        etcd.start(), c.host.start()
+
+    fail_over(plane, restore_without_the_witnesses)
+    plane.await_hosts(1)
+    plane.ask("accept-intent")
+
+    evidence = {copy: copy.read_bytes() for copy in map(copy_of, (a, b))}
+    etcd.run_out_of_space()
+    a.host.start(), b.host.start()
+    happens(lambda: all(copy.read_bytes() != old for copy, old in evidence.items()), 60)
+    fail_over(plane, lambda: etcd.ctl("alarm", "disarm").check_returncode())
+    plane.await_hosts(3)
+    is_safe = happens(lambda: doubts(plane) or plane.hosts()["a"]["cordoned"], 3)
+    with the_known_issue():
+        assert is_safe
+
+
+@known_issue("an agent reads its copy of the intent only as it starts")
+def test_a_cell_goes_on_once_its_witnesses_disks_are_mended(rig):
+    plane, a, b, _ = start_fleet(rig, dict(a=[], b=[], c=[]))
+    wait_until(lambda: copy_of(a).exists() and copy_of(b).exists(), "copies of the intent")
+    states = {it.host: it.host.config["state_dir"] for it in (a, b)}
+
+    def start_without_their_volumes():
+        for host, state in states.items():
+            host.kill()
+            state.rename(state.with_name("unmounted"))
+            state.symlink_to(state.with_name("volume"))
+            host.start()
+
+    fail_over(plane, start_without_their_volumes)
+    plane.await_hosts(3)
+    wait_until(lambda: "too few of the witnesses" in doubts(plane), "the cell to stop", every=0.2)
+    for state in states.values():
+        state.with_name("unmounted").rename(state.with_name("volume"))
+    goes_on = happens(lambda: not doubts(plane), 5)
+    with the_known_issue():
+        assert goes_on

@@ -1,0 +1,215 @@
+"""A VMM lies on the socket for facts, or in its command line. That must harm no other VM."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from fleets import happens, start_fleet
+from known import known_issue, the_known_issue
+from rig import wait_until
+from rig.process import Process
+from staging import SMALL
+from support import ENDLESS
+from test_packaging import shut_down
+
+pytestmark = pytest.mark.heavy
+
+LIAR, HONEST = 4242, 4343
+POSTCOPY, MOVED, FAILED = 1, 3, 6
+ODD_NAME = "my domain"  # Such a domain goes by its UUID.
+
+# Attaches the VMs that it is given, and then passes each line of its input on as facts.
+VMM = """
+import fcntl, os, socket, sys, types
+from fake_vmm import FakeVmm
+user, pid_file, vms = int(sys.argv[1]), sys.argv[2], sys.argv[3:]
+vmms = [FakeVmm(bytes(4096), vm) for vm in vms]
+if pid_file:
+    fcntl.lockf(held := open(pid_file, "w"), fcntl.LOCK_EX)
+    print(os.getpid(), file=held, flush=True)
+os.setgroups([]), os.setgid(user), os.setuid(user)
+assert all(vmm.attach(types.SimpleNamespace(vmm_socket="vmm.sock")) for vmm in vmms)
+print(flush=True)
+for line in sys.stdin:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as call:
+        call.connect("vmm.sock.facts")
+        call.send(line.encode())
+    print(flush=True)
+"""
+
+
+class Teller:
+    def __init__(self, host, process):
+        self._host, self._process = host, process
+
+    def send(self, packet):
+        print(packet, file=self._process.stdin, flush=True)
+        assert self._process.stdout.readline()
+
+    def tell(self, vm, ids, stage=FAILED, text="somewhere"):
+        """Tells of moves by QEMU's own migration, and returns once the agent has read that."""
+        now = int(time.time() * 1000)
+        move = dict(is_qemus=True, stage=stage, started_unix_ms=now, ended_unix_ms=now)
+        move |= dict(destination=text, obstacle=text, error=text if stage == FAILED else "")
+        self.send(json.dumps(dict(vm=vm, attempts=[dict(move, id=id) for id in ids])))
+        self._host.vms()
+
+    def fill(self, vms, text):
+        """Tells of 32 moves of each, which is as many as an agent keeps."""
+        for n, vm in enumerate(vms, 1):
+            for first in range(32 * n, 32 * n + 32, 8):
+                self.tell(vm, range(first, first + 8), text=text)
+
+
+@contextlib.contextmanager
+def vmm(host, user, domain=None, vms=()):
+    """It poses as the QEMU of `domain`, or is the VMM of `vms`, or stands for no VM at all."""
+    pid_file = ""
+    if domain:
+        pid_file = host.config["libvirt.run_dir"] / f"{domain}.pid"
+        pid_file.with_suffix(".xml").touch()
+    command = [sys.executable, "-c", VMM, str(user), pid_file, *vms]
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    with subprocess.Popen(command, cwd=host.directory, **pipes) as process:
+        try:
+            assert process.stdout.readline()
+            yield Teller(host, process)
+        finally:
+            process.kill()
+
+
+@pytest.fixture
+def run_dir(rig):
+    (folder := rig.directory / "qemu").mkdir()
+    return folder
+
+
+@pytest.fixture
+def a(rig, run_dir):
+    users = {"local.vmm_users": [LIAR, HONEST], "local.vm_owners": [f"tenant-*:{LIAR}"]}
+    host = rig.host("a", {"libvirt.run_dir": run_dir, **users})
+    host.directory.chmod(0o755)
+    return host
+
+
+def begin_precopy(rig, a, b, name):
+    vm = rig.vm(SMALL, name=name)
+    vm.boot(a), vm.expect(b)
+    return a.wait(a.migrate(name, b, ENDLESS).id, lambda move: move.passes > 0).id
+
+
+def outcome_after_a_shutdown(rig, host, move):
+    """The script says something in each round that leaves a move open."""
+    shutdown, log = shut_down(rig, host), rig.directory / "shutdown.log"
+    wait_until(lambda: not shutdown.alive or log.read_text().count("\n") > 3, "a few rounds")
+    shutdown.kill()
+    return host.status(move).outcome
+
+
+@known_issue("malformed facts hold up the agent's API")
+def test_an_answer_does_not_wait_for_a_strangers_facts_to_be_parsed(a):
+    def work_before_an_answer(letter):
+        with vmm(a, LIAR) as stranger:
+            a.pause()
+            for _ in range(400):
+                stranger.send(letter * 130_000)
+            before = a.cpu_seconds()
+            a.resume()
+            a.vms()
+            return a.cpu_seconds() - before
+
+    refused_at_once, nested = work_before_an_answer("]"), work_before_an_answer("[")
+    with the_known_issue():
+        assert nested < 2 * refused_at_once + 0.2
+
+
+@known_issue("a QEMU whose domain has an odd name can speak of any UUID")
+def test_a_qemu_cannot_say_that_another_vm_has_moved(rig, a, b):
+    victim = str(uuid.UUID(int=1))
+    a.cancel(begin_precopy(rig, a, b, victim))
+    assert a.wait(victim).outcome == "cancelled"
+    with vmm(a, LIAR, ODD_NAME) as liar:
+        liar.tell(victim, [1], MOVED)
+        said = a.cli("status", "--watch", victim)
+    with the_known_issue():
+        assert said.returncode == 11 and "Moved" not in said.stdout, said.stdout
+
+
+@known_issue("a QEMU whose domain has an odd name can speak of any UUID")
+def test_a_qemu_cannot_push_out_the_records_of_another_domain(a):
+    with vmm(a, HONEST, "db") as honest, vmm(a, LIAR, ODD_NAME) as liar:
+        honest.tell("db", [1])
+        assert a.status("db").outcome == "failed"
+        liar.fill([str(uuid.UUID(int=n + 1)) for n in range(32)], "x")
+        said = a.cli("status", "db")
+    with the_known_issue():
+        assert said.returncode == 0, said.stderr
+
+
+def tell_long_texts(host):
+    names = [f"tenant-{n}" for n in range(24)]
+    with vmm(host, LIAR, vms=names) as liar:
+        liar.fill(names, "x" * 2048)
+
+
+@known_issue("long texts in facts make the list of moves too large")
+def test_long_texts_do_not_break_the_list(a):
+    tell_long_texts(a)
+    listed = a.cli("list")
+    with the_known_issue():
+        assert listed.returncode == 0, listed.stderr
+
+
+@known_issue("long texts in facts make the list of moves too large")
+def test_long_texts_do_not_keep_a_shutdown_from_cancelling(rig, a, b):
+    tell_long_texts(a)
+    outcome = outcome_after_a_shutdown(rig, a, begin_precopy(rig, a, b, "other"))
+    with the_known_issue():
+        assert outcome == "cancelled"
+
+
+@known_issue("long texts in facts make the list of moves too large")
+def test_long_texts_do_not_make_a_restart_forget_other_domains(a):
+    with vmm(a, HONEST, "db") as honest:
+        honest.tell("db", [1])
+        tell_long_texts(a)
+        assert a.status("db").outcome == "failed"
+        assert a.stop() == 0
+        a.start()
+        said = a.cli("status", "db")
+    with the_known_issue():
+        assert said.returncode == 0, said.stderr
+
+
+@known_issue("a VMM can give its attempt the id of another VM's move")
+def test_a_borrowed_id_does_not_keep_a_shutdown_from_cancelling(rig, a, b):
+    move = begin_precopy(rig, a, b, "other")
+    with vmm(a, LIAR, "mine") as liar:
+        liar.tell("mine", [int(move, 16)], POSTCOPY)
+        outcome = outcome_after_a_shutdown(rig, a, move)
+    with the_known_issue():
+        assert outcome == "cancelled"
+
+
+@known_issue("a QEMU's command line can make the planner refuse its host")
+@pytest.mark.usefixtures("grpc_over_tls")
+def test_a_long_uuid_does_not_silence_a_host(rig, run_dir):
+    plane, a, _ = start_fleet(rig, dict(a=["db"], b=[]), a={"libvirt.run_dir": run_dir})
+    a.host.kill()
+    wait_until(lambda: plane.hosts()["a"]["silent"], "the planner to miss it", every=0.2)
+    script = "setpriv --pdeathsig KILL sleep 900; exit"
+    qemu = rig.adopt(Process(["sh", "-c", script, "-m", "16", "-uuid", "u" * 256], os.devnull))
+    wait_until(lambda: b"\0-m\0" in Path(f"/proc/{qemu.pid}/cmdline").read_bytes(), "a QEMU")
+    (run_dir / f"{ODD_NAME}.pid").write_text(str(qemu.pid))
+    (run_dir / f"{ODD_NAME}.xml").touch()
+    a.host.start()
+    wait_until(lambda: len(a.host.vms()) == 2, "the agent to see both VMs")
+    is_heard = happens(lambda: plane.hosts()["a"]["vms"] == 2, 5)
+    with the_known_issue():
+        assert is_heard
