@@ -276,6 +276,36 @@ def test_undoing_leaves_what_a_running_domain_needs(rig, host):
     assert host.read(QEMU_CONF) == AS_NOBODY
 
 
+def test_libvirtd_is_not_restarted_under_a_migration(host):
+    host.run("mkdir -p /run/libvirt/qemu")
+    job = "<domstatus>\n  <job type='none' async='migration out' phase='perform3'/>\n</domstatus>"
+    host.write("/run/libvirt/qemu/db1.xml", job)
+    refused = host.attempt("pageferry adopt")
+    assert refused.returncode != 0 and "would end the migration of db1" in refused.stderr
+    assert "libvirtd" not in host.read("/run/restarts") and not host.is_adopted()
+
+    host.write("/run/libvirt/qemu/db1.xml", "<domstatus/>")
+    host.run("pageferry adopt")
+    assert "libvirtd" in host.read("/run/restarts") and host.is_adopted()
+
+
+def test_qemus_user_joins_the_group_that_may_open_the_device(host):
+    host.run("groupadd --force pageferry-vm; pageferry adopt")
+    assert "pageferry-vm" in host.run("id -Gn nobody").split()
+    assert "nothing to do" in host.run("pageferry adopt")
+    host.write(QEMU_CONF, 'user = "+424242"\n')
+    assert "pageferry-vm" not in host.run("pageferry adopt")
+
+
+def test_after_undoing_the_hook_keeps_the_xml_of_a_domain_that_pageferry_is_moving(host):
+    host.run("mkdir -p /run/pageferry/vmm.sock.moves")
+    host.run("ln -s 'db1 7 0' /run/pageferry/vmm.sock.moves/0123456789abcdef")
+    xml, hook = f"  <emulator>{QEMU}</emulator>", PACKAGING / "libvirt/hook"
+    stop = f"for name in db1 other; do echo '{xml}' | sh {hook} $name stopped; done"
+    kept = host.run(f"mount -t tmpfs none /var/lib; {stop}; ls /var/lib/libvirt/pageferry")
+    assert kept == "db1.stopped.xml\n"
+
+
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
     for nova, isolated, cores in [
         ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),

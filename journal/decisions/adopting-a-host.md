@@ -42,9 +42,8 @@ so the text is edited, parsed again, and kept only if exactly the wanted value h
 - `/usr/bin/kvm` is a link to the path, and QEMU reads its own name, so that is passed on.
 - libvirt's hook kept the XML only of domains that name `pageferry-qemu`. It now follows the link.
 
-## Known gaps
-None has a test.
-- `adopt` restarts libvirtd without looking for moves that are under way. The guide says to choose a quiet moment.
-- After `--undo`, the hook keeps no XML of domains that still run on pageferry.
-- `check` does not notice that Nova's `cpu_dedicated_set` has changed since.
-- `--json adopt` prints no final result, and a QEMU user other than `libvirt-qemu` is not put in the group `pageferry-vm`.
+## Gaps that were closed later
+- `adopt` restarted libvirtd without looking for moves. It now reads libvirtd's files for a migration's job just before that step, and stops there.
+  Refusing at the start instead would have kept `--undo`, and so a package's removal, from giving QEMU its path back.
+- After `--undo` the hook took a domain for QEMU's own, by its path, and kept no XML. It now also goes by the agent's notice of a move.
+- A QEMU user other than `libvirt-qemu` was not put in the group `pageferry-vm`. `--undo` leaves it there, since nothing records who added it.

@@ -48,10 +48,23 @@ std::vector<fs::path> files_in(const fs::path& folder, std::string_view extensio
   return files;
 }
 
+std::vector<fs::path> files_of_domains(const Options& options, std::string_view extension) {
+  return files_in(load_config(options.config).value_or(Config()).libvirt.run_dir, extension);
+}
+
+// libvirtd gives its moves up when it restarts. The agent's go on.
+Result<> check_no_domain_moves(const Options& options) {
+  for (const fs::path& file : files_of_domains(options, ".xml")) {
+    if (read_text(file).value_or("").contains(" async='migration "))
+      return fail(kRefused, "that would end the migration of {}", file.stem().native());
+  }
+  return {};
+}
+
 // Replaces a daemon's file, and restarts the daemon. A note in /run keeps the restart due until
 // it has happened, so that a second run makes up for an interrupted one.
 Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::string_view what,
-                        const std::string& unit) {
+                        const std::string& unit, const Options& options) {
   fs::path due = fmt::format("/run/pageferry-adopt.{}", unit);
   bool has_systemd = ::access("/run/systemd/system", F_OK) == 0;
   Steps steps;
@@ -62,7 +75,8 @@ Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::stri
     });
   }
   if (has_systemd && (!steps.empty() || ::access(due.c_str(), F_OK) == 0)) {
-    steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=]() -> Result<> {
+    steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=, &options]() -> Result<> {
+      if (unit == "libvirtd") PF_TRY(check_no_domain_moves(options));
       PF_TRY(output_of("systemctl try-restart " + unit));
       return remove_file(due);
     });
@@ -102,7 +116,8 @@ Result<std::string> choose_cores(const Config& config) {
   return format_cores(others);
 }
 
-Result<Steps> plan_agents_file(const fs::path& file, const std::string& user) {
+Result<Steps> plan_agents_file(const Options& options, const std::string& user) {
+  const fs::path file = options.config;
   PF_TRY(load_config(file));
   std::optional<uid_t> id = find_user(user);
   if (!id) return fail(kInvalid, "libvirt runs QEMU as {}, but there is no such user", user);
@@ -119,7 +134,24 @@ Result<Steps> plan_agents_file(const fs::path& file, const std::string& user) {
     changes.push_back("keep the agent on cores " + cores);
   }
   if (changes.empty()) changes.emplace_back("take out what is no longer needed");
-  return plan_edit(file, text, fmt::format("{}", fmt::join(changes, ", and ")), "pageferry-agent");
+  return plan_edit(file, text, fmt::format("{}", fmt::join(changes, ", and ")), "pageferry-agent",
+                   options);
+}
+
+// The package has done this for libvirt's usual user, and neither is undone. A user who is only a
+// number can be in no group.
+Result<Steps> plan_joining_group(const std::string& user) {
+  uid_t id = find_user(user).value_or(0);
+  if (id == 0 || !output_of(fmt::format("getent group pageferry-vm && getent passwd {}", id)))
+    return Steps();
+  std::string groups = PF_TRY(output_of(fmt::format("id --groups --name {}", id)));
+  if (fmt::format(" {} ", groups).contains(" pageferry-vm ")) return Steps();
+  auto join = [=]() -> Result<> {
+    PF_TRY(
+        output_of(fmt::format(R"sh(gpasswd --add "$(id --user --name {})" pageferry-vm)sh", id)));
+    return {};
+  };
+  return Steps{{fmt::format("put {} in the group pageferry-vm, for /dev/userfaultfd", user), join}};
 }
 
 // The path comes last, so that no domain starts on pageferry before it can attach.
@@ -129,8 +161,10 @@ Result<Plan> plan_adopting(const Options& options) {
   std::string user = PF_TRY(about(kQemuConf, read_qemu_conf(conf))).user;
   conf = PF_TRY(about(kQemuConf, with_userfaultfd(conf)));
   Plan plan;
-  plan.add(PF_TRY(plan_agents_file(options.config, user)));
-  plan.add(PF_TRY(plan_edit(kQemuConf, conf, "let QEMU open /dev/userfaultfd", "libvirtd")));
+  plan.add(PF_TRY(plan_agents_file(options, user)));
+  plan.add(PF_TRY(plan_joining_group(user)));
+  plan.add(
+      PF_TRY(plan_edit(kQemuConf, conf, "let QEMU open /dev/userfaultfd", "libvirtd", options)));
   plan.add(path);
   plan.notes.emplace_back("A running domain comes onto pageferry when it next starts or arrives.");
   if (::access(kCleartext, F_OK) != 0) {
@@ -142,8 +176,7 @@ Result<Plan> plan_adopting(const Options& options) {
 }
 
 bool a_domain_runs_on_pageferry(const Options& options) {
-  fs::path run_dir = load_config(options.config).value_or(Config()).libvirt.run_dir;
-  return std::ranges::any_of(files_in(run_dir, ".pid"), [](const fs::path& file) {
+  return std::ranges::any_of(files_of_domains(options, ".pid"), [](const fs::path& file) {
     pid_t qemu = 0;
     std::ifstream(file) >> qemu;
     return read_text(fmt::format("/proc/{}/maps", qemu)).value_or("").contains("libpageferry-qemu");
@@ -162,7 +195,8 @@ Result<Plan> plan_undoing(const Options& options) {
   for (auto [file, unit] :
        {std::pair(options.config.c_str(), "pageferry-agent"), std::pair(kQemuConf, "libvirtd")}) {
     if (Result<std::string> text = read_text(file))
-      plan.add(PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit)));
+      plan.add(
+          PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit, options)));
   }
   return plan;
 }

@@ -1,0 +1,13 @@
+# `adopt` ended migrations, and left two things undone
+
+**Fixed.** While libvirt moves a domain, `adopt` and `--undo` stop before they restart libvirtd, and have to be run again.
+
+Found by reading, when `adopt` was written.
+- It restarted libvirtd under a migration, which libvirtd then gives up.
+- After `--undo` the hook kept no XML of a domain that pageferry was moving, though `await-domain` needs it. The hook went by the emulator's path alone.
+- A QEMU user of the operator's own was not put in `pageferry-vm`, and could not open `/dev/userfaultfd`.
+
+**Fix.** See [the decision](../../decisions/adopting-a-host.md#gaps-that-were-closed-later). A migration that begins between the look and the restart is still ended.
+The first cure asked for the groups of a user who is only a number, which fails, and would have refused such a host.
+
+**Tests.** `test_libvirtd_is_not_restarted_under_a_migration`, which writes libvirt's status file itself, `test_after_undoing_the_hook_keeps_the_xml_of_a_domain_that_pageferry_is_moving` and `test_qemus_user_joins_the_group_that_may_open_the_device`.
