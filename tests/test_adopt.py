@@ -306,6 +306,21 @@ def test_after_undoing_the_hook_keeps_the_xml_of_a_domain_that_pageferry_is_movi
     assert kept == "db1.stopped.xml\n"
 
 
+@pytest.mark.parametrize(
+    "set_aside",
+    [f"dpkg-divert --local --rename --add {QEMU}", f"mv {QEMU} {QEMU}.distrib"],
+    ids=["diverted", "moved"],
+)
+@pytest.mark.parametrize("command", ["pageferry adopt", "dpkg --remove pageferry-libvirt"])
+def test_a_sites_own_wrapper_is_left_alone(host, set_aside, command):
+    host.run(set_aside)
+    host.run(f"""printf '#!/bin/sh\\nexec {QEMU}.distrib -site "$@"' >{QEMU}; chmod +x {QEMU}""")
+    before = host.state()
+    done = host.attempt(command)
+    assert host.state() == before and host.run(f"{QEMU} -version") == "1 -site -version\n"
+    assert "own wrapper" in done.stderr if "adopt" in command else done.returncode == 0
+
+
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
     for nova, isolated, cores in [
         ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),

@@ -21,6 +21,20 @@ Result<std::string> dpkgs_place() {
   return output_of(fmt::format("dpkg-divert --truename {}", kUsualQemu));
 }
 
+// Whether the site has moved QEMU to where we would, and has put something of its own before it.
+// Our steps divert only while our link is at the path. If they are interrupted they may leave a
+// second QEMU, but then dpkg's is at the path.
+bool has_sites_wrapper(bool is_diverted) {
+  std::error_code ignored;
+  if (qemu::is_emulator(kUsualQemu) || !is_there(kUsualQemu)) return false;
+  if (is_diverted) return true;
+  if (!is_there(kMovedQemu)) return false;
+  if (fs::is_symlink(kUsualQemu, ignored)) return true;
+  if (fs::equivalent(kUsualQemu, kMovedQemu, ignored)) return false;
+  Result<std::string> changed = output_of("dpkg --verify qemu-system-x86");
+  return !changed || (*changed + '\n').contains(fmt::format(" {}\n", kUsualQemu));
+}
+
 Step tell_dpkg(std::string what, std::string_view verb) {
   std::string command = fmt::format("dpkg-divert --quiet --local --no-rename --divert {} --{} {}",
                                     kMovedQemu, verb, kUsualQemu);
@@ -48,6 +62,11 @@ Result<Steps> plan_taking_qemus_path() {
   bool is_diverted = place == kMovedQemu, is_ours = qemu::is_emulator(kUsualQemu);
   if (!is_diverted && place != kUsualQemu)
     return fail(kRefused, "dpkg-divert has already sent {} to {}", kUsualQemu, place);
+  if (has_sites_wrapper(is_diverted)) {
+    return fail(kRefused,
+                "{} is this site's own wrapper for {}, and would be lost. Put QEMU back first",
+                kUsualQemu, kMovedQemu);
+  }
   const char* real = is_diverted || is_ours ? kMovedQemu : kUsualQemu;
   if (!is_there(real)) return fail(kRefused, "{} is missing; reinstall qemu-system-x86", real);
   if (std::error_code ignored;
@@ -76,6 +95,7 @@ Result<Steps> plan_taking_qemus_path() {
 Result<Steps> plan_returning_qemus_path() {
   bool is_diverted = PF_TRY(dpkgs_place()) == kMovedQemu, is_ours = qemu::is_emulator(kUsualQemu);
   Steps steps;
+  if (has_sites_wrapper(is_diverted)) return steps;
   if (is_diverted)
     steps.push_back(tell_dpkg(fmt::format("have dpkg upgrade QEMU at {}", kUsualQemu), "remove"));
   if (is_there(kMovedQemu) && (is_ours || is_diverted)) {
