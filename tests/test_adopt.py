@@ -321,6 +321,30 @@ def test_a_sites_own_wrapper_is_left_alone(host, set_aside, command):
     assert "own wrapper" in done.stderr if "adopt" in command else done.returncode == 0
 
 
+@pytest.mark.parametrize("between", [" ", "\n    "], ids=["on its line", "on a new line"])
+def test_a_list_of_ours_that_the_operator_has_added_to_stays(host, between):
+    host.write(AGENT_TOML, "")
+    host.run("pageferry adopt")
+    for file, item in (QEMU_CONF, "/dev/sev"), (AGENT_TOML, "daemon"):
+        host.write(file, host.read(file).replace('"]', f'",{between}"{item}"]'))
+    for command in "pageferry adopt", "pageferry adopt --undo":
+        host.run(command)
+        devices = tomllib.loads(host.read(QEMU_CONF))["cgroup_device_acl"]
+        assert {*DEFAULT_DEVICES, "/dev/sev"} <= set(devices)
+        assert "daemon" in tomllib.loads(host.read(AGENT_TOML))["local"]["vmm_users"]
+    assert "adopt" not in host.read(QEMU_CONF) + host.read(AGENT_TOML)
+
+
+def test_undoing_writes_no_file_that_its_daemon_could_not_read(host):
+    host.write(NOVA_CONF, "cpu_dedicated_set = 4-15\n")
+    host.write(AGENT_TOML, '[threads]\ncpus = ""\n')
+    host.run("pageferry adopt")
+    host.write(AGENT_TOML, host.read(AGENT_TOML).replace('"0-3" # added by pageferry adopt', '"1"'))
+    said = host.run("pageferry adopt --undo")
+    assert tomllib.loads(host.read(AGENT_TOML))["threads"]["cpus"] == "1"
+    assert "Take them out yourself" in said and not host.is_adopted()
+
+
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
     for nova, isolated, cores in [
         ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),

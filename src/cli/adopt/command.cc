@@ -183,6 +183,10 @@ bool a_domain_runs_on_pageferry(const Options& options) {
   });
 }
 
+bool is_readable(const fs::path& file, std::string_view text) {
+  return file == kQemuConf ? read_qemu_conf(text).has_value() : config_of(text).has_value();
+}
+
 // The path comes first, and whatever state the files are in.
 Result<Plan> plan_undoing(const Options& options) {
   Plan plan{PF_TRY(plan_returning_qemus_path())};
@@ -194,9 +198,15 @@ Result<Plan> plan_undoing(const Options& options) {
   }
   for (auto [file, unit] :
        {std::pair(options.config.c_str(), "pageferry-agent"), std::pair(kQemuConf, "libvirtd")}) {
-    if (Result<std::string> text = read_text(file))
-      plan.add(
-          PF_TRY(plan_edit(file, without_edits(*text), "take out what was added", unit, options)));
+    Result<std::string> text = read_text(file);
+    if (!text) continue;
+    std::string undone = without_edits(*text);
+    if (is_readable(file, *text) && !is_readable(file, undone)) {
+      plan.notes.push_back(fmt::format(
+          "{} would be unreadable without the marked edits. Take them out yourself.", file));
+    } else {
+      plan.add(PF_TRY(plan_edit(file, undone, "take out what was added", unit, options)));
+    }
   }
   return plan;
 }

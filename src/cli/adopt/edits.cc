@@ -47,6 +47,19 @@ std::string with_line(std::string_view text, size_t at, std::string_view line) {
                            : fmt::format("{}{}{}", line, kEndsOurLine, newline_of(text)));
 }
 
+std::string our_devices() {
+  return fmt::format("cgroup_device_acl = [{}, {}]", kDefaultDevices, kDevice);
+}
+
+// Whether a line that we have added holds nothing else. An operator who needs another device or
+// user has to put it into our list, since there can be only one.
+bool is_ours_alone(std::string_view setting) {
+  if (setting.starts_with("local.")) setting.remove_prefix(setting.find('.') + 1);
+  if (setting.starts_with("vmm_users = [")) return setting.ends_with(']') && !setting.contains(',');
+  bool is_in_a_list = setting.find_first_of("[]") != kNone || !setting.contains('=');
+  return !is_in_a_list || setting == our_devices();
+}
+
 // libvirt allows no comment inside a list, so the mark goes above it.
 std::string with_item(std::string_view text, size_t bracket, std::string_view item) {
   return std::string(text)
@@ -135,6 +148,11 @@ std::string without_edits(std::string_view text) {
     std::string line = rest.substr(at, next - at);
     line.erase(line.find_last_not_of(kBlanks) + 1);
     if (line.ends_with(kEndsOurLine)) {
+      line.resize(line.size() - kEndsOurLine.size());
+      if (!is_ours_alone(line)) {
+        rest.erase(at + line.size(), kEndsOurLine.size());
+        continue;
+      }
       size_t newline = rest[next - 1] == '\n' || at == 0 ? 0 : newline_of(rest).size();
       rest.erase(at - newline, next - at + newline);
     } else if (line.starts_with(kNamesOurItem)) {
@@ -168,10 +186,7 @@ Result<QemuConf> read_qemu_conf(std::string_view text) {
 Result<std::string> with_userfaultfd(std::string_view qemu_conf) {
   if (PF_TRY(read_qemu_conf(qemu_conf)).allows_userfaultfd) return std::string(qemu_conf);
   std::string_view devices = PF_TRY(settings_of(qemu_conf))["cgroup_device_acl"];
-  if (devices.empty()) {
-    return with_line(qemu_conf, qemu_conf.size(),
-                     fmt::format("cgroup_device_acl = [{}, {}]", kDefaultDevices, kDevice));
-  }
+  if (devices.empty()) return with_line(qemu_conf, qemu_conf.size(), our_devices());
   if (!devices.starts_with('[')) return fail(kInvalid, "cgroup_device_acl is not a list");
   return with_item(qemu_conf, devices.data() - qemu_conf.data(), kDevice);
 }

@@ -9,7 +9,8 @@
 // is marked by a comment, so the file itself says how to undo it. All other bytes stay as they are.
 namespace pageferry::cli {
 
-// Takes the marked edits out again, and keeps whatever the operator has changed since.
+// Takes the marked edits out again, and keeps whatever the operator has changed since. A list of
+// ours that they have added to is theirs, and loses only its mark.
 std::string without_edits(std::string_view text);
 
 // What matters to us in libvirt's qemu.conf.
