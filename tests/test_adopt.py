@@ -262,12 +262,17 @@ def test_undoing_keeps_later_changes_and_a_linked_file_stays_linked(host):
     assert host.read(AGENT_TOML) == sample_config().replace('"daemon"]', '"daemon", "bin"]')
 
 
-def test_undoing_leaves_what_a_running_domain_needs(rig, host):
-    host.run("pageferry adopt; mkdir -p /run/libvirt/qemu")
-    _, *files = host.state()
+def domain_on_pageferry(rig):
     program = shutil.copy("/bin/sleep", rig.directory / "libpageferry-qemu.so")
     domain = rig.adopt(Process([program, "300"], rig.directory / "domain.log"))
     wait_until(lambda: "libpageferry" in Path(f"/proc/{domain.pid}/maps").read_text(), "its start")
+    return domain
+
+
+def test_undoing_leaves_what_a_running_domain_needs(rig, host):
+    host.run("pageferry adopt; mkdir -p /run/libvirt/qemu")
+    _, *files = host.state()
+    domain = domain_on_pageferry(rig)
     host.write("/run/libvirt/qemu/db1.pid", str(domain.pid))
     assert "still run on pageferry" in host.run("pageferry adopt --undo")
     assert not host.is_adopted() and list(host.state()[1:]) == files
@@ -343,6 +348,22 @@ def test_undoing_writes_no_file_that_its_daemon_could_not_read(host):
     said = host.run("pageferry adopt --undo")
     assert tomllib.loads(host.read(AGENT_TOML))["threads"]["cpus"] == "1"
     assert "Take them out yourself" in said and not host.is_adopted()
+
+
+def test_undoing_leaves_what_a_domain_needs_that_starts_meanwhile(rig, host):
+    host.run("pageferry adopt; mkdir -p /run/libvirt/qemu /run/first")
+    _, *files = host.state()
+    start = f"echo {domain_on_pageferry(rig).pid} >/run/libvirt/qemu/db1.pid"
+    script = f'#!/bin/sh\ncase $* in *--remove*) {start} ;; esac\nexec /usr/bin/dpkg-divert "$@"\n'
+    host.write("/run/first/dpkg-divert", script, 0o755)
+    said = host.run("PATH=/run/first:$PATH pageferry adopt --undo")
+    assert not host.is_adopted() and list(host.state()[1:]) == files
+    assert "still run on pageferry" in said
+
+
+def test_a_modular_libvirt_is_restarted_too(host):
+    host.run("mkdir /run/libvirt; touch /run/libvirt/virtqemud-sock; pageferry adopt")
+    assert "try-restart virtqemud\n" in host.read("/run/restarts")
 
 
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):

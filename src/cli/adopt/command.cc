@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -78,6 +79,8 @@ Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::stri
     steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=, &options]() -> Result<> {
       if (unit == "libvirtd") PF_TRY(check_no_domain_moves(options));
       PF_TRY(output_of("systemctl try-restart " + unit));
+      if (unit == "libvirtd" && ::access("/run/libvirt/virtqemud-sock", F_OK) == 0)
+        PF_TRY(output_of("systemctl try-restart virtqemud"));
       return remove_file(due);
     });
   }
@@ -179,7 +182,12 @@ bool a_domain_runs_on_pageferry(const Options& options) {
   return std::ranges::any_of(files_of_domains(options, ".pid"), [](const fs::path& file) {
     pid_t qemu = 0;
     std::ifstream(file) >> qemu;
-    return read_text(fmt::format("/proc/{}/maps", qemu)).value_or("").contains("libpageferry-qemu");
+    // One that is just starting is still the emulator, or has yet to load the adapter.
+    return std::ranges::any_of(std::array{"maps", "environ"}, [&](const char* part) {
+      return read_text(fmt::format("/proc/{}/{}", qemu, part))
+          .value_or("")
+          .contains("pageferry-qemu");
+    });
   });
 }
 
@@ -223,6 +231,23 @@ std::string describe(const Plan& plan, const Options& options) {
   return text;
 }
 
+Result<> take(const Steps& steps) {
+  for (const Step& step : steps) {
+    if (Result<> taken = step.take(); !taken)
+      return fail("could not {}: {}", step.what, taken.error().message);
+  }
+  return {};
+}
+
+// Domains can start on pageferry until QEMU has its path back, so the rest is planned anew then.
+Result<> undo(const Plan& announced, const Options& options) {
+  Steps path = PF_TRY(plan_returning_qemus_path());
+  PF_TRY(take(path));
+  Plan rest = PF_TRY(plan_undoing(options));
+  if (rest.notes != announced.notes) print(describe(rest, options));
+  return take(rest.steps);
+}
+
 }  // namespace
 
 Exit adopt(const Options& options) {
@@ -230,12 +255,8 @@ Exit adopt(const Options& options) {
   Plan plan = PF_TRY(options.undo ? plan_undoing(options) : plan_adopting(options));
   print(describe(plan, options));
   if (options.dry_run) return ExitCode::kOk;
-  for (const Step& step : plan.steps) {
-    if (Result<> taken = step.take(); !taken) {
-      return give_up(ExitCode::kError, "could not {}: {}. Mend that, and run this again", step.what,
-                     taken.error().message);
-    }
-  }
+  if (Result<> done = options.undo ? undo(plan, options) : take(plan.steps); !done)
+    return give_up(ExitCode::kError, "{}. Mend that, and run this again", done.error().message);
   if (!options.json)
     print(options.undo ? "This host is not adopted.\n" : "This host is adopted.\n");
   return ExitCode::kOk;
