@@ -6,6 +6,7 @@ import shlex
 import shutil
 import subprocess
 import tomllib
+import uuid
 from pathlib import Path
 
 import pytest
@@ -416,8 +417,20 @@ def test_only_libvirts_domains_are_held_to_the_rule_against_clear_text(host):
     host.run("pageferry adopt")
     by_hand = "-name guest=a -uuid 11111111-2222-3333-4444-555555555555"
     assert host.run(f"{QEMU} {by_hand}") == f"1 {by_hand}\n"
-    for command in f"{QEMU} {by_hand} -chardev pty,id=charmonitor", f"{EMULATOR} {by_hand}":
+    for command in [
+        f"{QEMU} {by_hand} -chardev socket,fd=3,id=charmonitor",
+        f"""{QEMU} {by_hand} -chardev '{{"id":"charmonitor"}}'""",
+        f"{QEMU} {by_hand} -object secret,id=masterKey0",
+        f"{EMULATOR} {by_hand}",
+    ]:
         assert "allow-cleartext-fallback" in host.attempt(command).stderr
+
+
+def test_a_script_may_name_its_monitor_as_libvirt_does(host):
+    host.run("pageferry adopt")
+    for monitor in "socket,id=charmonitor,path=/run/a,server=on", "pty,id=charmonitor":
+        words = f"-uuid {uuid.UUID(int=1)} -chardev {monitor} -mon chardev=charmonitor"
+        assert host.run(f"{QEMU} {words}") == f"1 {words}\n"
 
 
 @pytest.mark.heavy
