@@ -367,6 +367,18 @@ def test_a_modular_libvirt_is_restarted_too(host):
     assert "try-restart virtqemud\n" in host.read("/run/restarts")
 
 
+def test_a_very_long_list_of_cores_is_read(host):
+    host.write(NOVA_CONF, f"cpu_dedicated_set = {'4,' * 100_000}5-15\n")
+    assert "on cores 0-3" in host.run("pageferry adopt --dry-run")
+
+
+def test_a_key_of_very_many_parts_is_refused(host):
+    for parts in 1000, 200_000:
+        host.write(AGENT_TOML, "a." * parts + "a = 1\n")
+        for command in "pageferry adopt", f"pageferry-agent --config {AGENT_TOML} --check-config":
+            assert host.attempt(command).returncode == 2
+
+
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
     for nova, isolated, cores in [
         ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),

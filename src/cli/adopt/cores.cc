@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <regex>
 #include <sstream>
 
 #include "daemon/config_reader.h"
@@ -38,16 +37,17 @@ std::string format_cores(const Cores& cores) {
 
 Result<Cores> dedicated_by_nova(std::string_view nova_conf) {
   // An indented line continues the value above it.
-  static const std::regex kSetting(R"((cpu_dedicated_set|vcpu_pin_set)\s*[=:]([\s\S]*))");
   std::string value;
   bool is_in_value = false;
   std::istringstream lines{std::string(nova_conf)};
   for (std::string line; std::getline(lines, line);) {
     line.erase(std::min(line.find('#'), line.size()));
     bool continues = is_in_value && line.find_first_of(" \t") == 0;
-    std::smatch match;
-    is_in_value = continues || std::regex_match(line, match, kSetting);
-    if (is_in_value) value += continues ? line : (value.empty() ? "" : ",") + match.str(2);
+    size_t sign = line.find_first_of("=:");
+    std::string key = sign == std::string::npos ? "" : line.substr(0, sign);
+    key.erase(key.find_last_not_of(" \t") + 1);
+    is_in_value = continues || key == "cpu_dedicated_set" || key == "vcpu_pin_set";
+    if (is_in_value) value += continues ? line : (value.empty() ? "" : ",") + line.substr(sign + 1);
   }
   return parse_cores(value);
 }
