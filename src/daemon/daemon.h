@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 
 #include "base/result.h"
@@ -27,5 +29,9 @@ struct Duties {
 
 // Says that the daemon is ready, reloads on each SIGHUP, and returns on SIGTERM or SIGINT.
 void serve_until_stopped(const Duties& duties);
+
+// Sends that daemon SIGHUP, and succeeds only if it answers that it has taken its files up. The
+// caller must have one thread, and be of the daemon's user, since the answer is a signal.
+Result<> ask_to_reload(pid_t daemon);
 
 }  // namespace pageferry
