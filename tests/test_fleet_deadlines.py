@@ -15,7 +15,7 @@ UNMET_CAP = ["--max-postcopy", "1ms", "--no-throttle"]
 
 
 def fleet_with_a_busy_vm(rig):
-    """Its 16 MiB are rewritten faster than the link copies them. Returns the plane and its agent."""
+    """Its 16 MiB are rewritten faster than the link copies them. Returns the plane and its host."""
     plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
     link = {"link.rate": "32Mbit", "link.max_rate": "32Mbit"}
     where = (plane.addresses(CELL), "64MiB", link)

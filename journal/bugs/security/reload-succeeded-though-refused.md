@@ -1,6 +1,6 @@
 # `systemctl reload` succeeded though the agent had refused the files
 
-**Fixed** for the agent. A reload now waits for its answer, and fails after a minute without one.
+**Fixed.** A reload now waits for the agent's answer, and fails after a minute without one.
 
 Found by an independent tester. A host's certificate was renewed with another first name, and a revocation came with it. The reload exited with 0, the agent kept its old files, and the revoked host stayed trusted.
 

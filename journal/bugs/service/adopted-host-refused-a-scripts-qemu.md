@@ -1,6 +1,6 @@
 # An adopted host refused a QEMU that libvirt had not started
 
-**Fixed,** at no cost. A script that also passes its monitor as a descriptor is still taken for libvirt.
+**Fixed.** It costs nothing. A script that also passes its monitor as a descriptor is still taken for libvirt.
 
 Found by an independent tester. A script's QEMU had `-uuid` and `-chardev socket,id=charmonitor,path=...`, as copied from a domain's command line. It exited with "the domain was not started".
 

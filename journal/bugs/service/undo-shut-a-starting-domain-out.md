@@ -1,6 +1,6 @@
 # `adopt --undo` shut out a domain that started meanwhile
 
-**Fixed,** at no cost.
+**Fixed.** It costs nothing.
 
 Found by review, and shown by an independent tester. A domain started on pageferry just after `--undo` had looked for such domains. The settings that it needs were taken out, and it could no longer move.
 
