@@ -56,6 +56,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [debrief](debrief.md): how each host comes to have the other's half of an explanation.
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
 - [one-release-back](one-release-back.md): today's programs work with the last release, and are tested against its real ones.
+- [held-back-work](held-back-work.md): features and speed work wait until the known bugs are fixed, and where they lie.
 - [cutting-transfer](cutting-transfer.md): precopy, the block table, one queue of pieces and the deltas each get a home.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
 

@@ -111,3 +111,19 @@ or that libvirtd or an agent has acted on what it was told. They stay too, for w
 ## Processes that outlived the tests
 Each job's runner adopts orphans, and kills and names what is left. It found the guest that had been seen before, which an agent had launched in
 `test_a_launch_is_repeated_once_the_vms_last_vmm_has_exited`, and a `sleep` in every test with a make-believe domain. Both are mended.
+
+## Three runs in four were refused
+Each had over 5,000 verdicts, and the last took 4,356 s while the host stole up to half of the cores. It failed the model and five runs of the simulator, whose verdicts depend on no clock.
+These causes were found by reading. None of the cures has met such a host yet.
+
+| cause | cure |
+| --- | --- |
+| Idle work has the lowest priority, and the wall clock killed it | A seed has 300 s of CPU time. An idle job's 1,800 s count its CPU time for each of its threads, and the time for which all of them sleep |
+| Eight idle jobs had over 100 threads | Each takes seats for its threads, and the model runs eight searches at once |
+| Tests began whatever the steal | A gate holds them while it is over 12%, for up to 30 minutes. A run had passed at 7% and others had failed at 25%, so that figure is a guess |
+| Tests pinned realtime threads on the same cores, beside all others | They have a lane, in which each seat is eight other cores |
+| Every sanitizer was taken to cost 1.4 times as much | The table has each build's costs |
+| An excerpt ended before the exception | A failure begins with it, and with the job's steal and CPU time |
+| Each checkout compiled everything anew | They share the compiler's cache |
+
+Not done: ending all idle work before the first test, which would add about ten minutes; and making huge pages a resource of the queue.

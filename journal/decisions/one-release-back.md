@@ -43,3 +43,17 @@ The guests hold a move at the point that a test wants. The relay would be more e
 - **Type number 4** is refused and never used again, since the numbers of later frames follow from their order.
 
 A new library under the released agent is not tested. [The guide](../../docs/install.md#upgrades-and-new-certificates) says to upgrade the agent first.
+
+## 17adea34 became the release
+Version 8 of the wire went, and so did the planner's reading of what a move waits for, and the package's undoing of `adopt` on the way back to 7d03e6b5.
+Two bugs of that way back went with it: it left an adopted host with no QEMU, and a host that had set `libvirt.postcopy_command` with no agent.
+
+Five tests had used the old programs as a tool:
+
+| test | what it needed | now |
+| --- | --- | --- |
+| Three that boot a twin beside a living VMM | A library that allowed that, and left a note | The twin boots out of the library's sight, and gets the note that libvirt's hook leaves |
+| A poorer QEMU refuses the state | An agent that compared nothing | The relay takes the traits out of the `Hello` |
+| A VM goes through hosts of the release | A library without a fence | Each of its VMMs has to have one |
+
+Two tests of a QEMU whose adapter tells nothing of its vCPUs were deleted, since no supported adapter is like that.

@@ -8,6 +8,8 @@ The configuration named another API socket with a quoted key, `"api_socket" = ..
 
 **Cause.** The script reads the TOML file with `sed`, which knows only a bare key at the start of a line. It would miss an inline table too.
 
-**Fix.** The pattern takes a quoted key, and one anywhere in a line that is no comment. It still misreads escapes, a quote within the path, a string in triple quotes, and an inline table with `#` in an earlier value.
+**Fix.** The script asks `pageferry-agent --print-socket`, which reads only that key, so that a slip elsewhere in the file hides no running agent.
 
-**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` in [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py).
+**Failed attempt.** A better pattern still misread escapes, a quote within the path, a string in triple quotes, and an inline table with `#` in an earlier value.
+
+**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` and the next, in [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py).
