@@ -230,9 +230,16 @@ def on_storage(rig, storage, host, trouble):
     return switch
 
 
-@pytest.mark.parametrize("trouble", ["full", "read-only", "failing", "without locks"])
-@pytest.mark.parametrize("since", ["the boot", "the pause"])
-def test_nor_does_troubled_storage_cost_more(rig, storage, a, b, trouble, since):
+@pytest.mark.parametrize(
+    "trouble, since",
+    [
+        ("full", "the boot"),
+        ("read-only", "the boot"),
+        ("without locks", "the boot"),
+        ("without locks", "the pause"),
+    ],
+)
+def test_nor_does_storage_that_keeps_no_mark_or_lock_cost_more(rig, storage, a, b, trouble, since):
     switches = [on_storage(rig, storage, host, trouble) for host in (a, b)]
     for switch in switches if since == "the boot" else []:
         switch.touch()

@@ -1,16 +1,28 @@
 """The fence beside other locks on its files, and other VMs on its images."""
 
+import ctypes
+import fcntl
+import os
+import signal
+import struct
+
 import pytest
+import test_fence
+from counting import Counting
 from fleets import happens
-from rig import wait_until
+from qemu.versions import QEMU
+from rig import RigError, procfs, wait_until
 from shims import c_vmm
 from staging import SMALL, Staged
-from test_fence import assert_never_runs, end, on_storage
+from test_fence import assert_never_runs, boot, end, locked, on_storage, why_no_fence
 from test_fence_waits import await_hang
+from test_qemu_fence import move_on
 from test_stale_copies import load_all_unheard
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
+storage = test_fence.storage
+PIDFD_GETFD = 438
 
 
 @pytest.mark.parametrize("outcome", ["completed", "cancelled"])
@@ -48,3 +60,83 @@ def test_vms_that_share_an_image_do_not_undo_each_others_marks(rig, a, b, monkey
         assert d.wait(partners_move).outcome == "completed"
         move.go_on()
         assert_never_runs(move, b, move.arriving)
+
+
+def lock_all(file, kind, command=fcntl.F_OFD_SETLK):
+    """Returns the kind that the kernel answers with."""
+    return fcntl.fcntl(file, command, struct.pack("hhqqi4x", kind, 0, 0, 0, 0))[0]
+
+
+def test_a_readers_lock_holds_up_no_move_and_admits_no_second_boot(rig, storage, a, b):
+    c = rig.host("c")
+    with Staged(rig, a, b) as move, open(next(storage.iterdir())) as backup:
+        move.reach("loaded")
+        lock_all(backup, fcntl.F_RDLCK)
+        move.assert_moves()
+        for kind in fcntl.F_RDLCK, fcntl.F_UNLCK:
+            lock_all(backup, kind)
+            with pytest.raises(RigError, match="would run twice"):
+                boot(rig, move, c)
+        end(move.arriving)
+        boot(rig, move, c)
+
+
+def test_a_lock_that_passes_fails_no_load(rig, storage, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("state")
+        with locked(storage):
+            move.go_on()
+            a.wait(move.id, lambda now: move.arriving.events("loaded") or now.reason)
+        assert move.arriving.events("loaded")
+        move.assert_moves()
+
+
+def drop_lock(vmm, path):
+    """As a server that restarts does."""
+    process = os.pidfd_open(vmm.process.pid)
+    for link in procfs.descriptors(vmm.process.pid, str(path)):
+        number = int(os.path.basename(link))
+        with open(ctypes.CDLL(None).syscall(PIDFD_GETFD, process, number, 0)) as file:
+            lock_all(file, fcntl.F_UNLCK)
+    os.close(process)
+
+
+def test_a_lock_that_the_storage_drops_is_taken_again(rig, storage, a, b):
+    vmm = (vm := rig.vm(SMALL)).boot(a)
+    drop_lock(vmm, path := next(storage.iterdir()))
+    with open(path) as file:
+        wait_until(
+            lambda: lock_all(file, fcntl.F_RDLCK, fcntl.F_OFD_GETLK) != fcntl.F_UNLCK, "a lock"
+        )
+    with pytest.raises(RigError, match="would run twice"):
+        rig.vm(SMALL, name=vm.name).boot(b)
+
+
+def test_qemu_stops_its_guest_if_a_boot_was_quicker(rig, a, b, qemu, monkeypatch):
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(rig.directory))
+    (first := Counting(rig, a, qemu)).await_counting()
+    first.process.signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, first.process.pid, os.WSTOPPED | os.WNOWAIT)
+    drop_lock(first, rig.directory / "db1")
+    (second := Counting(rig, b, qemu)).await_counting()
+    first.process.signal(signal.SIGCONT)
+    wait_until(lambda: first.status() == "paused", "the first guest to be stopped")
+    with pytest.raises(RigError, match="this copy is stale"):
+        first.monitor.execute("cont")
+    second.await_counting()
+
+
+def test_an_image_that_qemu_shares_gets_the_vms_lock_while_it_is_plugged_in(rig, a, b, qemu):
+    (image := rig.directory / "disk").write_bytes(bytes(1 << 20))
+    options = ["-drive", f"file={image},format=raw,if=none,id=d", "-device", "virtio-scsi-pci"]
+    options += ["-device", "scsi-hd,drive=d,share-rw=on"]
+    (first := Counting(rig, a, qemu, *options)).await_counting()
+    end(first)
+    Counting(rig, b, qemu, *options).await_counting()
+    (vm := move_on(rig, b, c := rig.host("c"), qemu, options)).await_counting()
+    assert why_no_fence(c, "db1") == ""
+    twin = first.start_again()
+    wait_until(lambda: a.vms() or not twin.alive, "the boot")
+    assert not twin.alive and twin.wait() == 5 and "would run twice" in first.log.read_text()
+    assert vm.human("drive_del d") == ""
+    wait_until(lambda: not procfs.descriptors(vm.process.pid, str(image)), "it to be closed")

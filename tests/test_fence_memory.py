@@ -11,7 +11,7 @@ from relay import Relay
 from rig import wait_until
 from shims import c_vmm
 from staging import Staged
-from test_fence import ATTRIBUTE, boot
+from test_fence import ATTRIBUTE, assert_never_runs, boot, end
 from test_stale_copies import load_all_unheard
 from wire import Stage
 
@@ -55,6 +55,18 @@ def test_nor_when_the_vm_saves_the_same_state_again(rig, a, b, monkeypatch):
         assert not happens(lambda: stale.events("resumed"), 3)
         relay.release()
         latest.wait("resumed")
+
+
+def test_data_that_a_cache_has_kept_hides_no_run(rig, a, b, monkeypatch):
+    """GlusterFS serves a file's old data for a second, even under a lock."""
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(rig.directory))
+    with Staged(rig, a, b) as move:
+        load_all_unheard(move)
+        cached = (file := rig.directory / move.vm.name).read_bytes()
+        end(boot(rig, move, rig.host("c")))
+        file.write_bytes(cached)
+        move.go_on()
+        assert_never_runs(move, b, move.arriving)
 
 
 def test_a_full_mark_that_comes_back_old_refuses_nothing(rig, storage, a, b):

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 
 import pytest
 from counting import Counting
@@ -180,6 +181,20 @@ def test_the_mark_follows_a_snapshot_to_the_new_image(rig, a, b, disk):
     move_on(rig, a, b, QEMU, ["-drive", f"file={overlay},if=virtio"]).await_counting()
     assert ATTRIBUTE in os.listxattr(overlay)
     assert os.getxattr(rig.directory / "disk.qcow2", ATTRIBUTE) == of_the_boot
+
+
+@pytest.mark.parametrize("copy", ["source", "destination"])
+def test_no_copy_runs_after_a_boot_on_the_image_below_a_snapshot(rig, a, b, disk, copy):
+    overlay, base = rig.directory / "overlay.qcow2", rig.directory / "disk.qcow2"
+    subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fqcow2", "-b", base, overlay], check=True)
+    options = ["-drive", f"file={overlay},if=virtio"]
+    with loaded(rig, a, b, QEMU, options) as (leaving, arriving, move, relay):
+        boot_and_shut_down(rig, QEMU, disk)
+        stale = leaving if copy == "source" else arriving
+        before = stale.count()
+        a.cli("cancel", move) if copy == "source" else relay.release()
+        wait_until(lambda: "is stale" in stale.log.read_text() or stale.count() != before, "a try")
+        assert stale.count() == before
 
 
 def test_an_image_that_is_only_read_gets_no_mark(rig, a, b, disk):

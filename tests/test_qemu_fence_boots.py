@@ -1,10 +1,13 @@
 """A boot that the fence refuses has not opened the disks, which QEMU might have "repaired"."""
 
+import re
 import subprocess
 
 import pytest
 import test_qemu_fence_stops
 from counting import Counting
+from libvirt import Cloud, VirshError
+from test_qemu_fence_stops import domain_with_a_directory
 
 pytestmark = pytest.mark.heavy
 directory = test_qemu_fence_stops.directory
@@ -35,3 +38,15 @@ def test_under_pageferry_run(rig, a, b, qemu, directory):
     assert "would run twice" in standing_by.log.read_text()
     assert image.read_bytes() == before
     vm.await_counting()
+
+
+def test_under_libvirt(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    domain, twin = domain_with_a_directory(rig, cloud)
+    domain.boot(alpha)
+    domain.fields["disk"] = create(twin)
+    domain.template.write_text(re.sub("type=.raw.", "type='qcow2'", domain.template.read_text()))
+    before = make_look_in_use(twin)
+    with pytest.raises(VirshError, match="would run twice"):
+        beta.virsh("create", domain.xml())
+    assert twin.read_bytes() == before

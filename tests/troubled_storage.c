@@ -1,6 +1,6 @@
 /* While the file $TROUBLE_WHILE exists, the folder $STORAGE is as $TROUBLE says: "full",
- * "read-only", "failing", "without locks", "hanging" or "frozen", where only writes hang. A call
- * that hangs makes the file $TROUBLE_WHILE.met. */
+ * "read-only", "failing", "without locks", "hanging", "frozen", where only writes hang, or "slow to
+ * flush". A call that hangs makes the file $TROUBLE_WHILE.met. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -69,6 +69,11 @@ ssize_t pread(int fd, void* data, size_t size, off_t at) {
 
 ssize_t pwrite(int fd, const void* data, size_t size, off_t at) {
   return is_open_there(fd) && cannot_write() ? -1 : REAL(pwrite)(fd, data, size, at);
+}
+
+int fsync(int fd) {
+  if (is_open_there(fd)) hang_while("slow to flush");
+  return REAL(fsync)(fd);
 }
 
 ssize_t fgetxattr(int fd, const char* name, void* data, size_t size) {

@@ -15,6 +15,7 @@
 namespace pageferry::fence {
 namespace {
 
+using Error::Kind::kFailed;
 using Error::Kind::kPending;
 using Error::Kind::kRefused;
 using Kind = MarkFile::Kind;
@@ -46,36 +47,44 @@ Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::str
       {MarkFile(Kind::kOwnFile, fmt::format("{}/{}{}", directory, name_, suffix)), OwnEntry(vm_)});
 }
 
-void Fence::set_disks(const std::vector<std::string>& paths) {
+void Fence::set_disks(const std::vector<std::string>& paths,
+                      const std::vector<std::string>& backing) {
   ScopedLock lock(mutex_);
+  auto paths_of = [&](Kind kind) -> auto& { return kind == Kind::kImage ? paths : backing; };
   std::erase_if(places_, [&](const Place& place) {
-    return place.file.kind() == Kind::kImage && std::ranges::count(paths, place.file.path()) == 0;
+    return place.file.kind() != Kind::kOwnFile &&
+           std::ranges::count(paths_of(place.file.kind()), place.file.path()) == 0;
   });
   // Under a second name a file would be found locked, by ourselves.
-  for (const std::string& path : paths) {
-    auto is_it = [&](const Place& place) {
-      std::error_code error;
-      return place.file.path() == path ||
-             std::filesystem::equivalent(place.file.path(), path, error);
-    };
-    if (std::ranges::none_of(places_, is_it))
-      places_.push_back({MarkFile(Kind::kImage, path), OwnEntry(vm_)});
+  for (Kind kind : {Kind::kImage, Kind::kBackingImage}) {
+    for (const std::string& path : paths_of(kind)) {
+      auto is_it = [&](const Place& place) {
+        std::error_code error;
+        return place.file.path() == path ||
+               std::filesystem::equivalent(place.file.path(), path, error);
+      };
+      if (std::ranges::none_of(places_, is_it))
+        places_.push_back({MarkFile(kind, path), OwnEntry(vm_)});
+    }
   }
 }
 
 void Fence::probe() {
   ScopedLock lock(mutex_);
-  for (Place& place : places_) place.note(place.file.probe());
+  for (Place& place : places_) {
+    place.note(place.file.kind() == Kind::kBackingImage ? look_below(place) : place.file.probe());
+  }
   sum_up_troubles();
 }
 
 // The copy needs its entry before the VM stops, or a boot could come between the two unseen.
 Result<> Fence::begin_pause() {
   ScopedLock lock(mutex_);
+  is_source_ = true;
   const bool runs = state_ != State::kStopped;
   Result<> noted = at_each_place([&](Place& place) {
     if (runs) return note_run_at(place);
-    return update(place, [&](Mark& mark) { place.entry.note_pause(mark); });
+    return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_pause(mark); });
   });
   unlock_unheld();
   return noted;
@@ -85,7 +94,7 @@ Result<> Fence::handle_saved(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   const uint64_t digest = digest_of(state);
   Result<> noted = at_each_place([&](Place& place) {
-    return update(place, [&](Mark& mark) { place.entry.note_save(mark, digest); });
+    return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_save(mark, digest); });
   });
   if (noted) {
     for (Place& place : places_) place.entry.set_digest(digest);
@@ -98,11 +107,18 @@ Result<> Fence::handle_saved(std::span<const std::byte> state) {
 Result<> Fence::expect(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   const uint64_t digest = digest_of(state);
+  is_source_ = false;
   for (Place& place : places_) {
-    place = {.file = std::move(place.file), .entry = OwnEntry(vm_), .trouble = place.trouble};
+    place.entry = OwnEntry(vm_);
     place.entry.set_digest(digest);
   }
-  return look_at_all();
+  // A load that fails is not tried again, and the lock matters only at the start.
+  Result<> seen = at_each_place([this](Place& place) {
+    Result<> looked = look_at(place);
+    return !looked && looked.error().kind == kPending ? Result<>() : looked;
+  });
+  sum_up_troubles();
+  return seen;
 }
 
 Result<> Fence::check() {
@@ -192,33 +208,91 @@ void Fence::handle_plug() {
   if (state_ == State::kRunning) note_run_where_missing();
 }
 
+Result<> Fence::renew() {
+  ScopedLock lock(mutex_);
+  if (state_ != State::kRunning) return {};
+  Result<> is_fresh;
+  for (Place& place : places_) {
+    if (!holds(place)) continue;
+    place.file.doubt();
+    if (Result<> noted = note_run_at(place); !noted) place.note(noted);
+    if (is_fresh) is_fresh = check_fresh(place);
+  }
+  sum_up_troubles();
+  return is_fresh;
+}
+
+bool Fence::holds_lock_on(Kind kind) {
+  ScopedLock lock(mutex_);
+  return std::ranges::any_of(places_, [&](const Place& place) PF_REQUIRES(mutex_) {
+    return place.file.kind() == kind && holds(place);
+  });
+}
+
+// A destination is asked to resume until it does, but a source only a few times. So that waits.
 Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step) {
-  for (Place& place : places_) PF_TRY(judge(place, step(place)));
+  for (Place& place : places_) {
+    Result<> passed =
+        judge(place, place.file.kind() == Kind::kBackingImage ? look_below(place) : step(place));
+    if (!passed && passed.error().kind == kFailed && is_source_) passed.error().kind = kPending;
+    PF_TRY(passed);
+  }
   return {};
 }
 
+// A VMM may lose its right to open an image that it has open, but not that to the directory.
 Result<> Fence::judge(Place& place, const Result<>& step) const {
   PF_TRY(check_fresh(place));
   if (step || step.error().kind == kRefused || step.error().kind == kPending) return step;
   place.note(step);
-  return {};
+  place.file.doubt();
+  const bool is_shut_out = step.error().kind == Error::Kind::kInvalid && place.names_copy &&
+                           place.file.kind() == Kind::kOwnFile;
+  if (step.error().kind != kFailed && !is_shut_out) return {};
+  return fail("the fence of {} cannot be used: {}. Mend that storage, or unmount it to go without",
+              name_, place.trouble);
 }
 
 Result<> Fence::look_at(Place& place) const {
   const MarkFile::Look seen = PF_TRY(place.file.look(vm_));
   PF_TRY(learn(place, seen.mark));
-  return seen.is_locked ? refuse_as_locked(place) : Result<>();
+  if (seen.holder == MarkFile::Holder::kAnotherVmm) return refuse_as_locked(place);
+  if (!place.entry.has_rival(seen.mark)) return {};
+  if (seen.holder == MarkFile::Holder::kAReader && !place.names_copy) {
+    return fail(
+        kRefused,
+        "{} would run twice if it runs elsewhere, which a reader's lock on all of {} hides. "
+        "Try again once that reader, such as a backup, has ended",
+        name_, place.file.path());
+  }
+  return seen.is_writable ? Result<>() : fail("{} cannot be written", place.file.path());
 }
 
-Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change,
-                       bool rehearses) const {
+Result<> Fence::look_below(Place& place) const {
+  const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+  if (!place.first_seen) place.first_seen = mark;
+  return learn(place, mark);
+}
+
+// A mark that takes no write holds nobody up, unless another copy's fate hangs on that write.
+Result<> Fence::update(Place& place, Purpose purpose,
+                       const std::function<void(Mark&)>& change) const {
   PF_TRY(lock(place));
-  const MarkFile::Turn turn = PF_TRY(place.file.await_turn());
+  MarkFile::Turn turn = PF_TRY(place.file.await_turn());
   const Mark found = PF_TRY(place.file.read());
   PF_TRY(learn(place, found));
+  const bool matters = purpose == Purpose::kPause ? place.names_copy : place.entry.has_rival(found);
   Mark mark = found;
   change(mark);
-  if (mark != found || (rehearses && place.entry.has_rival(found))) PF_TRY(place.file.write(mark));
+  place.owes_flush |= matters && purpose == Purpose::kRun;
+  if (mark != found || place.owes_flush || (matters && purpose == Purpose::kRehearsal)) {
+    Result<> written = place.file.write(mark);
+    if (!written && matters) written.error().kind = kFailed;
+    PF_TRY(written);
+  }
+  turn.reset();
+  if (place.owes_flush) PF_TRY(place.file.flush());
+  place.owes_flush = false;
   place.note(place.file.check_is_sound());
   return learn(place, mark);
 }
@@ -226,25 +300,29 @@ Result<> Fence::update(Place& place, const std::function<void(Mark&)>& change,
 // The mark is written back as it is. Storage whose writes hang then holds this copy up here, before
 // it has made the others stale anywhere.
 Result<> Fence::take_at(Place& place) const {
-  return update(place, [](Mark&) {}, /*rehearses=*/true);
+  return update(place, Purpose::kRehearsal, [](Mark&) {});
 }
 
 Result<> Fence::note_run_at(Place& place) const {
-  return update(place, [&](Mark& mark) { place.entry.note_run(mark); });
+  PF_TRY(update(place, Purpose::kRun, [&](Mark& mark) { place.entry.note_run(mark); }));
+  if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage)
+    place.is_left_unguarded = !place.file.is_guarded_by_qemu();
+  return {};
 }
 
 Result<> Fence::lock(Place& place) const {
   auto is_held = [](const Result<>& locked) { return !locked && locked.error().kind == kRefused; };
   Result<> locked = place.file.lock(vm_);
   if (!is_held(locked)) return locked;
-  PF_TRY(judge(place, look_at(place)));
-  locked = place.file.lock(vm_);  // The holder has just let go, or else the mark cannot be read.
+  Result<> looked = look_at(place);
+  if (!looked && looked.error().kind != Error::Kind::kNotFound) return looked;
+  locked = place.file.lock(vm_, /*beside_a_reader=*/true);
   return is_held(locked) ? refuse_as_locked(place) : locked;
 }
 
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
-  if (place.entry.follow(mark)) {
+  if (place.first_seen ? mark.has_gained(vm_, *place.first_seen) : place.entry.follow(mark)) {
     place.stale_on = place.file.file_system();
   } else if (place.stale_on && mark.latest(vm_) == nullptr && !mark.is_full() &&
              place.stale_on == place.file.file_system()) {
@@ -289,7 +367,7 @@ Result<> Fence::note_run() {
 // The guest runs already, so nothing can be refused.
 void Fence::note_run_where_missing() {
   for (Place& place : places_) {
-    if (place.names_copy) continue;
+    if (place.names_copy || place.file.kind() == Kind::kBackingImage) continue;
     if (Result<> noted = note_run_at(place); !noted) place.note(noted);
   }
   unlock_unheld();
@@ -297,9 +375,11 @@ void Fence::note_run_where_missing() {
 
 // A VMM that locks its images itself may unplug one, whose file must not stay open.
 bool Fence::holds(const Place& place) const {
+  if (place.file.kind() == Kind::kBackingImage) return false;
   if (lends_images_ && place.file.kind() == Kind::kImage) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
-  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs;
+  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
+         place.is_left_unguarded;
 }
 
 void Fence::unlock_unheld() {
@@ -311,7 +391,9 @@ void Fence::unlock_unheld() {
 
 // Nothing tells which of the images the hosts share, so all of them have to keep a mark.
 void Fence::sum_up_troubles() {
-  auto troubled = std::ranges::find_if(places_, [](auto& place) { return !place.trouble.empty(); });
+  auto troubled = std::ranges::find_if(places_, [](auto& place) {
+    return !place.trouble.empty() && place.file.kind() != Kind::kBackingImage;
+  });
   bool directory_works = troubled != places_.begin() && places_[0].file.kind() == Kind::kOwnFile;
   why_none_.store(places_.empty() ? "it has no disk image, and there is no fence directory"
                   : directory_works || troubled == places_.end() ? ""

@@ -9,6 +9,7 @@
 
 #include "base/mutex.h"
 #include "base/synchronized.h"
+#include "base/units.h"
 #include "vmm/fence/mark_file.h"
 #include "vmm/fence/own_entry.h"
 
@@ -21,7 +22,8 @@ namespace pageferry::fence {
 std::string find_directory();
 
 // One VMM's part. Any thread may use it. All methods but why_none() wait for the storage, however
-// slow, and pass over any that fails. So they fail only on evidence of another VMM.
+// slow. They pass over a place that can keep no mark, but fail at one whose mark cannot be read, or
+// would go on calling another copy fresh.
 class Fence {
  public:
   // Who keeps a second VMM from booting on the images while the VM runs.
@@ -30,8 +32,10 @@ class Fence {
   // `ticket` tells apart VMs of one name in `directory`, if it is not 0.
   Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory);
 
-  // The disks that the VM may write.
-  void set_disks(const std::vector<std::string>& paths);
+  // The disks that the VM may write, and the images below them. A boot from a definition that is
+  // older than a snapshot marks one of those.
+  void set_disks(const std::vector<std::string>& paths,
+                 const std::vector<std::string>& backing = {});
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
   // Takes such a look.
@@ -67,11 +71,20 @@ class Fence {
   // Call it after set_disks() has added one. A VM that stands still marks that as it starts.
   void handle_plug();
 
+  // Storage may drop a lock without a word, so call this at that interval. While the VM runs, it
+  // takes such a lock again. It fails only if the VM has been started elsewhere meanwhile.
+  static constexpr Duration kRenewalInterval = 2s;
+  Result<> renew();
+  bool holds_lock_on(MarkFile::Kind kind);
+
  private:
   struct Place {
     MarkFile file;
     OwnEntry entry;
+    std::optional<Mark> first_seen;  // Of a backing image, which names no copy.
     bool names_copy = false;
+    bool owes_flush = false;
+    bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;
 
@@ -84,8 +97,9 @@ class Fence {
 
   // The steps. A lock that one takes is left to unlock_unheld().
   Result<> look_at(Place& place) const;
-  Result<> update(Place& place, const std::function<void(Mark&)>& change,
-                  bool rehearses = false) const;
+  enum class Purpose : uint8_t { kPause, kRehearsal, kRun };
+  Result<> update(Place& place, Purpose purpose, const std::function<void(Mark&)>& change) const;
+  Result<> look_below(Place& place) const;
   Result<> take_at(Place& place) const;
   Result<> note_run_at(Place& place) const;
 
@@ -114,6 +128,7 @@ class Fence {
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
+  bool is_source_ PF_GUARDED_BY(mutex_) = false;
   bool lends_images_ PF_GUARDED_BY(mutex_) = false;
 };
 

@@ -24,6 +24,18 @@ Mark Mark::parse(std::span<const std::byte> bytes) {
   return found.format_ == Mark().format_ ? found : Mark();
 }
 
+Mark Mark::merge(Mark one, Mark other) {
+  if (const uint32_t vm = other.entries_.front().vm; vm != 0 && other.has_gained(vm, one))
+    std::swap(one, other);
+  for (Entry& entry : one.entries_) {
+    const Entry* twin = other.find(entry.vm, entry.copy);
+    if (twin == nullptr) continue;
+    entry.is_stale |= twin->is_stale;
+    if (entry.copy.digest == 0) entry.copy.digest = twin->copy.digest;
+  }
+  return one;
+}
+
 // Two copies can have the same state, as of a VM that is moved twice while it stands still. A
 // destination then has the later.
 size_t Mark::index_of(uint32_t vm, Copy copy) const {

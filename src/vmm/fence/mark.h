@@ -32,6 +32,8 @@ class Mark {
 
   // Bytes that are no mark give an empty one.
   static Mark parse(std::span<const std::byte> bytes);
+  // Of two versions of a mark, the later one, with what the other knows of its entries.
+  static Mark merge(Mark one, Mark other);
   std::span<const std::byte> bytes() const { return std::as_bytes(std::span(this, 1)); }
 
   // Each returns null if there is none.

@@ -6,8 +6,9 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <optional>
+#include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "os/wait.h"
 
@@ -17,6 +18,8 @@ namespace {
 // Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
 constexpr off_t kFirstLockedByte = off_t{1} << 62;
 constexpr off_t kTurnsByte = kFirstLockedByte - 2;
+// QEMU's file-posix.c locks this byte while it shares writing with nobody.
+constexpr off_t kQemusUnsharedWriteByte = 201;
 constexpr Duration kPatienceForTurn = 10s;
 // A VMM that does not go on to run the VM holds the lock for a few round trips.
 constexpr Duration kPatienceForLock = 200ms;
@@ -25,13 +28,11 @@ struct flock lock_of(int type, off_t byte) {
   return {.l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
 }
 
-// The first byte of a lock that is in the way of one of ours, if any. One that begins lower than
-// ours is that of a VMM which locks whole images. That may be this one, and it keeps others off by
-// itself.
-std::optional<off_t> find_lock(const Fd& file, off_t byte) {
+// A lock that is in the way of one of ours, if any.
+std::optional<struct flock> find_lock(const Fd& file, off_t byte) {
   struct flock other = lock_of(F_WRLCK, byte);
   if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};
-  return other.l_start;
+  return other;
 }
 
 bool set_lock(const Fd& file, int type, off_t byte) {
@@ -43,29 +44,51 @@ bool is_conflict(int error) { return error == EAGAIN || error == EACCES; }
 
 bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
 
+Error::Kind kind_of(int error) {
+  constexpr std::array kKeepsNoMark{ENOENT, ENOTDIR, ENAMETOOLONG, ELOOP,  ENOTSUP, ENOSYS, EINVAL,
+                                    ENOLCK, EROFS,   ENOSPC,       EDQUOT, E2BIG,   ERANGE};
+  if (std::ranges::count(kKeepsNoMark, error) > 0) return Error::Kind::kNotFound;
+  return error == EACCES || error == EPERM ? Error::Kind::kInvalid : Error::Kind::kFailed;
+}
+
 }  // namespace
 
+std::unexpected<Error> MarkFile::fail_at(const char* step) const {
+  const Error::Kind kind = kind_of(errno);
+  return std::unexpected(Error{kind, fail_errno("{} {}", step, path_).error().message});
+}
+
 // Storage that cannot be written can still show that a copy is stale.
-Result<Fd> MarkFile::open() const {
+Result<MarkFile> MarkFile::open() const {
   // Merely to open a device has udev probe it.
-  if (struct stat about{}; ::stat(path_.c_str(), &about) == 0 && !S_ISREG(about.st_mode))
-    return fail("{} is not a plain file", path_);
+  struct stat about{};
+  const bool is_there = ::stat(path_.c_str(), &about) == 0;
+  if (!is_there && kind_ != Kind::kOwnFile) return fail_at("opening");
+  if (is_there && !S_ISREG(about.st_mode))
+    return fail(Error::Kind::kNotFound, "{} is not a plain file", path_);
   const int flags = O_CLOEXEC | O_NONBLOCK | (kind_ == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
-  Fd file(::open(path_.c_str(), flags | O_RDWR));
+  Fd file(::open(path_.c_str(), flags | (kind_ == Kind::kBackingImage ? O_RDONLY : O_RDWR)));
   if (!file && errno == ENOENT && kind_ == Kind::kOwnFile) {
     constexpr mode_t kMode = 0660;  // Whatever the umask, for the VMMs of other users.
     file = Fd(::open(path_.c_str(), flags | O_RDWR | O_CREAT, kMode));
-    if (!file) return fail_errno("making {}", path_);
+    if (!file) {
+      Error why = fail_at("making").error();
+      if (why.kind == Error::Kind::kInvalid)
+        why.kind = Error::Kind::kNotFound;  // There is no mark.
+      return std::unexpected(why);
+    }
     ::fchmod(file.get(), kMode);
   }
-  if (!file) file = Fd(::open(path_.c_str(), flags | O_RDONLY));
-  if (!file) return fail_errno("opening {}", path_);
-  return file;
+  if (!file && kind_of(errno) != Error::Kind::kFailed)
+    file = Fd(::open(path_.c_str(), flags | O_RDONLY));
+  if (!file) return fail_at("opening");
+  MarkFile opened(kind_, path_);
+  opened.file_ = std::move(file);
+  return opened;
 }
 
 Result<> MarkFile::probe() const {
-  MarkFile unlocked(kind_, path_);
-  unlocked.file_ = PF_TRY(open());
+  const MarkFile unlocked = PF_TRY(open());
   PF_TRY(unlocked.read());
   return unlocked.check_is_sound();
 }
@@ -75,42 +98,69 @@ int64_t MarkFile::file_system() const {
   return ::statfs(path_.c_str(), &about) == 0 ? about.f_type : 0;
 }
 
+// A writer's lock that begins lower than ours is that of a VMM which locks whole images. If that is
+// not this one, it keeps this one off by itself.
+MarkFile::Holder MarkFile::find_holder(uint32_t vm) const {
+  const std::optional<struct flock> other = find_lock(file_, kFirstLockedByte + vm);
+  if (!other) return Holder::kNobody;
+  if (other->l_start >= kFirstLockedByte) return Holder::kAnotherVmm;
+  if (other->l_type == F_RDLCK) return Holder::kAReader;
+  return kind_ == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kThisVmm;
+}
+
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
-  MarkFile unlocked(kind_, path_);
-  unlocked.file_ = PF_TRY(open());
+  const MarkFile unlocked = PF_TRY(open());
   // Any lock empties an NFS client's cache, and this one is in nobody's way.
   set_lock(unlocked.file_, F_RDLCK, kFirstLockedByte - 1);
-  auto is_locked = [&] {
-    return find_lock(unlocked.file_, kFirstLockedByte + vm) >= kFirstLockedByte;
-  };
-  Look found{.is_locked = is_locked()};
-  for (Instant deadline = now() + kPatienceForLock; found.is_locked && now() < deadline;) {
+  Look found{.holder = unlocked.find_holder(vm), .is_writable = is_writable(unlocked.file_)};
+  const Instant deadline = now() + kPatienceForLock;
+  while (found.holder == Holder::kAnotherVmm && now() < deadline) {
     std::this_thread::sleep_for(1ms);
-    found.is_locked = is_locked();
+    found.holder = unlocked.find_holder(vm);
   }
   found.mark = PF_TRY(unlocked.read());
   return found;
 }
 
-Result<> MarkFile::lock(uint32_t vm) {
-  // The file may have been removed or replaced since.
-  if (struct stat about{}; file_ && ::fstat(file_.get(), &about) == 0 && about.st_nlink > 0)
-    return {};
-  unlock();
-  Fd file = PF_TRY(open());
-  const off_t byte = kFirstLockedByte + vm;
-  const int type = is_writable(file) ? F_WRLCK : F_RDLCK;
-  locking_ = {};
-  for (Instant deadline = now() + kPatienceForLock; !set_lock(file, type, byte);) {
+Result<> MarkFile::lock(uint32_t vm, bool beside_a_reader) {
+  if (file_) {
+    if (keeps_lock(vm)) return {};
+    // While the storage fails, the old lock may be all that keeps a boot away.
+    if (Result<> sound = probe(); !sound && sound.error().kind == Error::Kind::kFailed)
+      return sound;
+    unlock();
+  }
+  MarkFile opened = PF_TRY(open());
+  PF_TRY(opened.take_lock(vm, beside_a_reader));
+  *this = std::move(opened);
+  return {};
+}
+
+// The file may have been removed or replaced. To ask for a lock that one has does no harm.
+bool MarkFile::keeps_lock(uint32_t vm) {
+  if (struct stat about{}; ::fstat(file_.get(), &about) != 0 || about.st_nlink == 0) return false;
+  is_doubted_ = is_doubted_ &&
+                ((lock_type_ && !set_lock(file_, *lock_type_, kFirstLockedByte + vm)) || !read());
+  return !is_doubted_;
+}
+
+// Beside a reader only a shared lock can be had. That keeps others off once the reader has gone.
+Result<> MarkFile::take_lock(uint32_t vm, bool beside_a_reader) {
+  int type = is_writable(file_) ? F_WRLCK : F_RDLCK;
+  for (Instant deadline = now() + kPatienceForLock;
+       !set_lock(file_, type, kFirstLockedByte + vm);) {
     if (!is_conflict(errno)) {
-      locking_ = fail_errno("locking {}", path_);
-      break;
+      locking_ = fail_at("locking");
+      return locking_.error().kind == Error::Kind::kFailed ? locking_ : Result<>();
     }
-    if (find_lock(file, byte).value_or(kFirstLockedByte) < kFirstLockedByte) break;
-    if (now() >= deadline) return fail(Error::Kind::kRefused, "it is locked");
+    const Holder holder = find_holder(vm);
+    if (holder == Holder::kThisVmm) return {};
+    if (now() >= deadline || (holder == Holder::kAReader && !beside_a_reader))
+      return fail(Error::Kind::kRefused, "{} is locked", path_);
+    if (holder == Holder::kAReader) type = F_RDLCK;
     std::this_thread::sleep_for(1ms);
   }
-  file_ = std::move(file);
+  lock_type_ = type;
   return {};
 }
 
@@ -125,7 +175,8 @@ Result<MarkFile::Turn> MarkFile::await_turn() const {
   Turn turn(nullptr, [](const Fd* file) { set_lock(*file, F_UNLCK, kTurnsByte); });
   if (kind_ != Kind::kImage) return turn;
   for (Instant deadline = now() + kPatienceForTurn; !set_lock(file_, F_WRLCK, kTurnsByte);) {
-    if (!is_conflict(errno) || find_lock(file_, kTurnsByte).value_or(kTurnsByte) < kTurnsByte)
+    if (!is_conflict(errno)) return turn;
+    if (auto other = find_lock(file_, kTurnsByte); other && other->l_start < kTurnsByte)
       return turn;
     if (now() >= deadline)
       return fail(Error::Kind::kPending, "another VM's VMM is still writing the mark of {}", path_);
@@ -135,31 +186,54 @@ Result<MarkFile::Turn> MarkFile::await_turn() const {
   return turn;
 }
 
-Result<Mark> MarkFile::read() const {
+Result<Mark> MarkFile::read_attribute() const {
   std::array<std::byte, sizeof(Mark)> bytes;
-  ssize_t got = kind_ == Kind::kImage
-                    ? ::fgetxattr(file_.get(), kAttribute, bytes.data(), bytes.size())
-                    : ::pread(file_.get(), bytes.data(), bytes.size(), 0);
+  const ssize_t got = ::fgetxattr(file_.get(), kAttribute, bytes.data(), bytes.size());
   if (got >= 0) return Mark::parse(std::span(bytes).first(got));
   if (errno == ENODATA || errno == ERANGE) return Mark();
-  if (errno == ENOTSUP) return fail("the storage of {} has no extended attributes", path_);
-  return fail_errno("reading the mark of {}", path_);
+  if (errno != ENOTSUP) return fail_at("reading the mark of");
+  return fail(Error::Kind::kNotFound, "the storage of {} has no extended attributes", path_);
+}
+
+// A file of our own has the mark twice. GlusterFS serves old data even under a lock, but no old
+// attribute. NFS 3 has no attributes, and the library of 17adea34 knows only the data.
+Result<Mark> MarkFile::read() const {
+  Result<Mark> attribute = read_attribute();
+  if (kind_ != Kind::kOwnFile || (!attribute && attribute.error().kind == Error::Kind::kFailed))
+    return attribute;
+  std::array<std::byte, sizeof(Mark)> bytes;
+  const ssize_t got = ::pread(file_.get(), bytes.data(), bytes.size(), 0);
+  if (got < 0) return fail_at("reading the mark of");
+  return Mark::merge(attribute.value_or(Mark()), Mark::parse(std::span(bytes).first(got)));
 }
 
 // A mark never changes its size, so only the first needs room.
 Result<> MarkFile::write(const Mark& mark) const {
   if (!is_writable(file_)) return check_is_sound();
-  std::span bytes = mark.bytes();
-  bool is_written = kind_ == Kind::kImage
-                        ? ::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) == 0
-                        : ::pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes);
-  if (!is_written) return fail_errno("writing the mark of {}", path_);
-  return locking_;
+  const std::span bytes = mark.bytes();
+  if (::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) != 0 &&
+      (kind_ != Kind::kOwnFile || kind_of(errno) == Error::Kind::kFailed))
+    return fail_at("writing the mark of");
+  if (kind_ != Kind::kOwnFile) return {};
+  const ssize_t written = ::pwrite(file_.get(), bytes.data(), bytes.size(), 0);
+  if (written == std::ssize(bytes)) return {};
+  if (written >= 0) errno = ENOSPC;
+  return fail_at("writing the mark of");
+}
+
+// A guest's own flushes leave attributes out. A file of our own is written through.
+Result<> MarkFile::flush() const {
+  if (kind_ == Kind::kOwnFile || ::fsync(file_.get()) == 0) return {};
+  return kind_of(errno) == Error::Kind::kFailed ? fail_at("flushing the mark of") : Result<>();
 }
 
 Result<> MarkFile::check_is_sound() const {
-  if (!is_writable(file_)) return fail("{} cannot be written", path_);
+  if (!is_writable(file_)) return fail(Error::Kind::kNotFound, "{} cannot be written", path_);
   return locking_;
+}
+
+bool MarkFile::is_guarded_by_qemu() const {
+  return find_lock(file_, kQemusUnsharedWriteByte).has_value();
 }
 
 }  // namespace pageferry::fence

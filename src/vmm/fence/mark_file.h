@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "os/fd.h"
@@ -9,10 +10,11 @@
 namespace pageferry::fence {
 
 // One home of a mark: an extended attribute of a disk's image, or a file in the fence's directory.
-// Each call waits for as long as the storage does.
+// Each call waits for as long as the storage does. An error is kNotFound if this place can keep no
+// mark, kInvalid if this process may not use it, and kFailed if that is not known.
 class MarkFile {
  public:
-  enum class Kind : bool { kImage, kOwnFile };
+  enum class Kind : uint8_t { kImage, kOwnFile, kBackingImage };  // The last is only looked at.
   static constexpr char kAttribute[] = "user.pageferry.fence";
 
   MarkFile(Kind kind, std::string path) : kind_(kind), path_(std::move(path)) {}
@@ -26,16 +28,22 @@ class MarkFile {
   // The type of its file system, or 0. An unmounted directory has that of its mount point.
   int64_t file_system() const;
 
+  // Who is in the way of the VM's lock. A reader's lock on the whole file hides any other.
+  enum class Holder : uint8_t { kNobody, kAnotherVmm, kAReader, kThisVmm };
+
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
     Mark mark;
-    bool is_locked = false;
+    Holder holder = Holder::kNobody;
+    bool is_writable = false;
   };
   Result<Look> look(uint32_t vm) const;
 
   // Opens it and takes the VM's lock, unless that is done. An NFS client then reads it afresh. The
   // error is kRefused only if another holds that lock. Where there are no locks, it goes without.
-  Result<> lock(uint32_t vm);
+  Result<> lock(uint32_t vm, bool beside_a_reader = false);
+  // The storage may have dropped that lock or the open file, so the next lock() makes sure.
+  void doubt() { is_doubted_ = true; }
   void unlock();
   bool is_open() const { return static_cast<bool>(file_); }
 
@@ -47,16 +55,27 @@ class MarkFile {
 
   Result<Mark> read() const;
   Result<> write(const Mark& mark) const;
+  // Makes what was written outlast a crash of this host.
+  Result<> flush() const;
   // Whether it could be locked, and opened for writing.
   Result<> check_is_sound() const;
+  // Whether a QEMU keeps other writers off it. With `share-rw` or `locking=off` none does.
+  bool is_guarded_by_qemu() const;
 
  private:
-  Result<Fd> open() const;
+  Result<MarkFile> open() const;
+  Result<> take_lock(uint32_t vm, bool beside_a_reader);
+  bool keeps_lock(uint32_t vm);
+  Holder find_holder(uint32_t vm) const;
+  Result<Mark> read_attribute() const;
+  std::unexpected<Error> fail_at(const char* step) const;
 
   Kind kind_;
   std::string path_;
   Fd file_;
+  std::optional<int> lock_type_;
   Result<> locking_;
+  bool is_doubted_ = false;
 };
 
 }  // namespace pageferry::fence

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "os/memfd.h"
+#include "vmm/library/callback_thread.h"
 #include "vmm/library/shortage.h"
 
 namespace pageferry::vmm {
@@ -14,6 +15,11 @@ VmFence::VmFence(const pageferry_options& options) : options_(options) {
                  fence::find_directory());
 }
 
+VmFence::~VmFence() {
+  end_of_renewal_.set_value();
+  if (renewal_.joinable()) renewal_.join();
+}
+
 Result<> VmFence::use(auto step) { return fence_ ? retry_if_short(step) : Result<>(); }
 
 void VmFence::find_disks() {
@@ -21,6 +27,20 @@ void VmFence::find_disks() {
   std::vector<std::string> paths;
   for (; path != nullptr && *path != nullptr; ++path) paths.emplace_back(*path);
   fence_->set_disks(paths);
+  if (!renewal_.joinable() && (!paths.empty() || !fence::find_directory().empty())) keep_renewing();
+}
+
+// If no thread can be had, the next move tries again.
+void VmFence::keep_renewing() {
+  std::ignore = fail_if_short([this] {
+    end_of_renewal_ = {};
+    renewal_ = start_library_thread("pf-fence", [this, end = end_of_renewal_.get_future()] {
+      while (end.wait_for(Fence::kRenewalInterval) == std::future_status::timeout) {
+        std::ignore = use([this] { return fence_->renew(); });
+      }
+    });
+    return Result<>();
+  });
 }
 
 Result<> VmFence::begin() {

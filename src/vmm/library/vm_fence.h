@@ -1,6 +1,8 @@
 #pragma once
 
+#include <future>
 #include <optional>
+#include <thread>
 
 #include "pageferry.h"
 #include "vmm/fence/fence.h"
@@ -12,6 +14,7 @@ namespace pageferry::vmm {
 class VmFence {
  public:
   explicit VmFence(const pageferry_options& options);
+  ~VmFence();
 
   // As the VMM attaches. A VM that is to boot is taken, and will_run() follows.
   Result<> begin();
@@ -30,10 +33,13 @@ class VmFence {
  private:
   Result<> use(auto step);
   void find_disks();
+  void keep_renewing();
 
   const pageferry_options options_;  // Only its callbacks and flags last.
   std::optional<fence::Fence> fence_;
   Fd answer_;
+  std::promise<void> end_of_renewal_;
+  std::thread renewal_;
 };
 
 }  // namespace pageferry::vmm

@@ -9,7 +9,10 @@
 namespace pageferry::qemu {
 namespace {
 
+using Kind = fence::MarkFile::Kind;
+
 constexpr Duration kBetweenLooks = 100ms;
+constexpr int kRunStatePaused = 4;
 
 // Each host has its own copy of a firmware's variables.
 bool is_disk_to_mark(const Json& drive) {
@@ -24,8 +27,9 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
   gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
   gate.commands().on_plug([this] {
     MemoryPatience patience;
-    set_disks(list_disks());
+    use_disks(list_disks());
     handle_plug();
+    keep_renewing();
   });
   using Handler = void(void* context, bool running, int state);
   auto* add_handler =
@@ -56,12 +60,12 @@ Result<> RunFence::take_for_opening_disks() {
 }
 
 void RunFence::find_disks() {
-  std::vector<std::string> disks;
+  Result<Files> disks;
   {
     BigLock lock(qemu_);
     disks = list_disks();
   }
-  set_disks(disks);
+  use_disks(disks);
   knows_disks_ = true;
 }
 
@@ -82,17 +86,46 @@ Result<> RunFence::admit_cont() {
 // race.
 void RunFence::pass() {
   gate_.await("start");
-  if (!knows_disks_.exchange(true)) set_disks(list_disks());
+  if (!knows_disks_.exchange(true)) use_disks(list_disks());
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = start();
-    if (started) return;
+    if (started) return keep_renewing();
     if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
   }
 }
 
+// If no thread can be had, the next start tries again.
+void RunFence::keep_renewing() {
+  if (is_renewing_ || !(holds_lock_on(Kind::kOwnFile) || holds_lock_on(Kind::kImage))) return;
+  auto body = [this] {
+    for (;;) {
+      std::this_thread::sleep_for(kRenewalInterval);
+      renew_or_stop();
+    }
+  };
+  is_renewing_ = start_thread("pf-fence", body).has_value();
+}
+
+void RunFence::renew_or_stop() {
+  if (holds_lock_on(Kind::kImage)) {  // One that has been unplugged must not stay open.
+    find_disks();
+    handle_plug();
+  }
+  Result<> is_fresh = renew();
+  if (is_fresh || !link_.check()) return;
+  say({"the guest is stopped, since ", is_fresh.error().message});
+  prepare_to_stop_();
+  ask_to_stop_(kRunStatePaused);
+}
+
+void RunFence::use_disks(const Result<Files>& files) {
+  if (files) return set_disks(files->written, files->backing);
+  say({"the fence keeps to the disks that it knows: ", files.error().message});
+}
+
 // No monitor can be asked while QEMU starts the VM.
-std::vector<std::string> RunFence::list_disks() {
-  auto list = [&]() -> Result<std::vector<std::string>> {
+Result<RunFence::Files> RunFence::list_disks() {
+  return catching([&]() -> Result<Files> {
     PF_TRY(link_.check());
     void* answer = nullptr;
     void* arguments = make_arguments_();
@@ -103,15 +136,18 @@ std::vector<std::string> RunFence::list_disks() {
     const Json drives = Json::parse(*text, nullptr, false);
     free_string_(text, 1);
     free_list_(answer);
-    std::vector<std::string> files;
+    Files files;
     for (const Json& drive : drives) {
-      if (is_disk_to_mark(drive)) files.push_back(file_of(drive["inserted"].at("image")));
+      if (!is_disk_to_mark(drive)) continue;
+      const Json* image = &drive["inserted"].at("image");
+      files.written.push_back(file_of(*image));
+      while (image->contains("backing-image")) {
+        image = &image->at("backing-image");
+        files.backing.push_back(file_of(*image));
+      }
     }
     return files;
-  };
-  Result<std::vector<std::string>> files = catching(list);
-  if (!files) say({"the VM's disks get no fence: ", files.error().message});
-  return std::move(files).value_or(std::vector<std::string>());
+  });
 }
 
 }  // namespace pageferry::qemu

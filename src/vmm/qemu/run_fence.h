@@ -32,7 +32,14 @@ class RunFence final : public fence::Fence {
   // QEMU calls these with its big lock.
   Result<> admit_cont();
   void pass();
-  std::vector<std::string> list_disks();
+
+  struct Files {
+    std::vector<std::string> written, backing;
+  };
+  Result<Files> list_disks();
+  void use_disks(const Result<Files>& files);
+  void keep_renewing();
+  void renew_or_stop();
 
   Linker link_;
   void (*query_block_)(void* arguments, void** answer,
@@ -42,6 +49,8 @@ class RunFence final : public fence::Fence {
   void* (*make_arguments_)() = link_("qdict_new");
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
+  void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
+  void (*ask_to_stop_)(int state) = link_("qemu_system_vmstop_request");
 
   struct MachineBuilt : Notifier {
     RunFence* fence = nullptr;
@@ -49,6 +58,7 @@ class RunFence final : public fence::Fence {
 
   Gate& gate_;
   const Exports qemu_;
+  bool is_renewing_ = false;  // Under QEMU's big lock.
   std::atomic<bool> knows_disks_ = false;
   std::atomic<bool> has_refused_resume_ = false;
 };

@@ -1,0 +1,14 @@
+# A lock that the storage has dropped is never taken again
+
+**Partly fixed.** Cost: a thread in each VMM that holds such a lock, which asks for it and reads the mark every 2 s.
+
+Found by an independent tester. After a restart of a GlusterFS server, or a cut that outlasted an NFS lease, a second boot was admitted beside the running VM.
+
+**Cause.** An open descriptor was taken for a held lock.
+
+**Fix.** While the VM runs, its VMM asks for the lock again and reads the mark, through a new descriptor if the old one fails. If the mark shows that a boot was quicker, QEMU stops its guest, and `cont` is refused.
+The old descriptor is tried first, since to close one drops the `lockf()` locks that a VMM has on that image.
+
+**What is left.** A boot gets in while the lock is gone: a host that is cut off looks dead, and only cutting its power or disks helps. Both copies then run until the first can read the mark. A VMM other than QEMU is not stopped, QEMU's own locks on images are not renewed, and the listing is still as of the latest move. It was not tried on NFS.
+
+**Tests.** `test_a_lock_that_the_storage_drops_is_taken_again` and `test_qemu_stops_its_guest_if_a_boot_was_quicker` in [test_fence_locks.py](../../../tests/test_fence_locks.py).

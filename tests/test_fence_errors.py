@@ -1,0 +1,99 @@
+"""Storage that has a mark, and fails. Nothing starts that could not make the other copies stale."""
+
+import pytest
+import test_fence
+from counting import Counting
+from known import known_issue, the_known_issue
+from qemu.versions import QEMU
+from rig import RigError, wait_until
+from staging import SMALL, Staged
+from test_fence import end, moved, on_storage, why_no_fence
+from test_fence_waits import await_hang
+
+pytestmark = pytest.mark.heavy
+storage = test_fence.storage
+troubles = pytest.mark.parametrize("trouble", ["full", "read-only", "failing"])
+
+
+@troubles
+def test_a_resume_waits_for_it_and_says_so(rig, storage, a, b, trouble):
+    switch = on_storage(rig, storage, b, trouble)
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        switch.touch()
+        move.go_on()
+        b.wait(move.id, lambda now: now.outcome or "cannot be used" in now.waiting_for)
+        assert not move.arriving.events("resumed")
+        switch.unlink()
+        move.assert_moves()
+        wait_until(lambda: not a.vms(), "the source's VMM to exit")
+    moved(move.vm, b, a)
+
+
+def test_a_source_resumes_once_it_is_back(rig, storage, a, b):
+    switch = on_storage(rig, storage, a, "failing")
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        switch.touch()
+        end(move.arriving)
+        a.wait(move.id, lambda now: now.outcome or "to resume the VM" in now.waiting_for)
+        assert not move.leaving.await_event("resumed", timeout=1)
+        switch.unlink()
+        move.assert_stays("failed")
+
+
+@troubles
+def test_a_vm_whose_pause_cannot_be_marked_runs_on(rig, storage, a, b, trouble):
+    switch = on_storage(rig, storage, a, trouble)
+    with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        switch.touch()
+        assert "cannot be used" in move.assert_stays("failed").reason
+
+
+@troubles
+def test_a_boot_fails_until_it_is_back(rig, storage, a, b, trouble):
+    end((vm := rig.vm(SMALL)).boot(a))
+    (switch := on_storage(rig, storage, b, trouble)).touch()
+    with pytest.raises(RigError, match="cannot be used"):
+        rig.vm(SMALL, name=vm.name).boot(b)
+    switch.unlink()
+    rig.vm(SMALL, name=vm.name).boot(b)
+    assert why_no_fence(b, vm.name) == ""
+
+
+def test_a_stopped_guest_needs_only_to_read_it(rig, a, disk):
+    switch = on_storage(rig, rig.directory / "disk.qcow2", a, "full")
+    (vm := Counting(rig, a, QEMU, *disk)).await_counting()
+    vm.monitor.execute("stop")
+    switch.touch()
+    vm.monitor.execute("cont")
+    vm.await_counting()
+
+
+def test_a_guest_runs_only_once_the_mark_on_its_image_is_flushed(rig, a, b, monkeypatch):
+    (image := rig.directory / "disk").touch()
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(image))
+    (switch := on_storage(rig, image, b, "slow to flush")).touch()
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").go_on()
+        b.wait(move.id, lambda now: now.outcome or switch.with_suffix(".met").exists())
+        assert not move.arriving.events("resumed")
+        switch.unlink()
+        move.assert_moves()
+
+
+@known_issue("a source's VMM that is killed at the fence, after its save, loses the VM")
+def test_a_saved_vm_outlives_a_vmm_that_is_killed_at_the_fence(rig, a, b, monkeypatch):
+    (folder := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(folder))
+    switch = on_storage(rig, folder, a, "frozen")
+    with Staged(rig, a, b) as move:
+        move.reach("pause")
+        switch.touch()
+        move.go_on()
+        await_hang(switch)
+        end(move.leaving)
+        now = a.wait(move.id, lambda now: now.outcome or "retry or abandon" in now.waiting_for)
+        with the_known_issue():
+            assert now.outcome != "lost"
