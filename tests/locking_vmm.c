@@ -1,6 +1,7 @@
 // usage: locking_vmm SOCKET boot|incoming IMAGE BYTES
 // A VMM with no vCPUs that locks the first BYTES of its image, or with 0 all of it, while its VM
-// runs. Any line of input has it detach the VM, and live on.
+// runs. It waits for that lock if $WAITS_FOR_LOCK is set. Any line of input has it detach the VM,
+// and live on.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -18,7 +19,8 @@ static off_t locked_bytes;
 
 static void say(const char* event) { dprintf(1, "{\"event\":\"%s\"}\n", event); }
 static int set_lock(short type) {
-  return fcntl(image, F_OFD_SETLK, &(struct flock){.l_type = type, .l_len = locked_bytes});
+  return fcntl(image, getenv("WAITS_FOR_LOCK") != NULL ? F_OFD_SETLKW : F_OFD_SETLK,
+               &(struct flock){.l_type = type, .l_len = locked_bytes});
 }
 static int on_pause(void* context) { return set_lock(F_UNLCK); }
 static int on_save(void* context, pageferry_state* state) { return 0; }

@@ -10,7 +10,7 @@ import pytest
 import test_fence
 from counting import Counting
 from fleets import happens
-from qemu.versions import QEMU
+from known import known_issue, the_known_issue
 from rig import RigError, procfs, wait_until
 from shims import c_vmm
 from staging import SMALL, Staged
@@ -25,8 +25,7 @@ storage = test_fence.storage
 PIDFD_GETFD = 438
 
 
-@pytest.mark.parametrize("outcome", ["completed", "cancelled"])
-def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, outcome):
+def load_with_locking_vmms(rig, a, b, relay):
     (image := rig.directory / "disk").touch()
     start = c_vmm(rig, "locking_vmm.c")
     (leaving := start(a.vmm_socket, "boot", image, "0")).wait("ready")
@@ -34,6 +33,22 @@ def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, outcome)
     relay.let_hear(source=Stage.COPYING)
     move = a.migrate("small", relay, 1).id
     wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
+    return leaving, arriving, move
+
+
+@known_issue("a VMM that waits for a lock on its whole image never resumes")
+def test_a_vmm_may_wait_for_a_lock_on_its_whole_image(rig, a, b, relay, monkeypatch):
+    monkeypatch.setenv("WAITS_FOR_LOCK", "1")
+    _, arriving, move = load_with_locking_vmms(rig, a, b, relay)
+    relay.release()
+    b.wait(move, lambda now: now.outcome or "to resume the VM" in now.waiting_for)
+    with the_known_issue():
+        assert happens(lambda: arriving.events("resumed"), 3)
+
+
+@pytest.mark.parametrize("outcome", ["completed", "cancelled"])
+def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, outcome):
+    leaving, arriving, move = load_with_locking_vmms(rig, a, b, relay)
     relay.release() if outcome == "completed" else a.cancel(move)
     owner = arriving if outcome == "completed" else leaving
     wait_until(lambda: owner.events("resumed") or owner.events("locked out")[1:], "the resume")

@@ -1,6 +1,6 @@
 # A boot on the image below a snapshot leaves the paused copy fresh
 
-**Fixed.** Cost: each look at the fence also reads the mark of every backing image, in the blackout too.
+**Partly fixed.** Cost: each look at the fence also reads the mark of every backing image, in the blackout too.
 
 Found by two independent testers. A third host still had the script from before a snapshot, and booted the base in the pause. The paused copy then ran on top of what that had written.
 
