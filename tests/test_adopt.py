@@ -372,6 +372,7 @@ def test_a_very_long_list_of_cores_is_read(host):
     assert "on cores 0-3" in host.run("pageferry adopt --dry-run")
 
 
+@pytest.mark.heavy
 def test_a_key_of_very_many_parts_is_refused(host):
     for parts in 1000, 200_000:
         host.write(AGENT_TOML, "a." * parts + "a = 1\n")

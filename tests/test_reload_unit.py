@@ -4,6 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 from rig import wait_until
 from rig.host import write_toml
 from support import REFUSED, TAKEN
@@ -23,6 +24,7 @@ def reloads(host):
     return all(subprocess.run(command).returncode == 0 for command in commands)
 
 
+@pytest.mark.heavy
 def test_a_reload_fails_if_the_agent_keeps_its_old_certificates(rig, a):
     for name, verdict in ("a.example.com", REFUSED), ("a", TAKEN):
         write_toml(a.config_file, a.config | rig.authority("new").issue("host", name))
