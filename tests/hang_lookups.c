@@ -14,11 +14,9 @@ static int hang(void) {
   for (;;) pause();
 }
 
-int getnameinfo(const struct sockaddr* address, socklen_t size, char* host, socklen_t host_size,
-                char* service, socklen_t service_size, int flags) {
-  if (flags & NI_NAMEREQD) return hang();
-  __typeof__(getnameinfo)* real = dlsym(RTLD_NEXT, "getnameinfo");
-  return real(address, size, host, host_size, service, service_size, flags);
+int gethostbyaddr_r(const void* address, socklen_t size, int family, struct hostent* entry,
+                    char* room, size_t room_size, struct hostent** found, int* error) {
+  return hang();
 }
 
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints,

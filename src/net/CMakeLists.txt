@@ -2,7 +2,7 @@ find_package(OpenSSL 3.0 REQUIRED)
 find_library(IPSEC_MB IPSec_MB REQUIRED)
 
 pageferry_library(net
-  SOURCES arrival_clock.cc buffered_socket.cc byte_queue.cc certs.cc endpoint.cc fast_gcm.cc listener.cc openssl.cc
+  SOURCES arrival_clock.cc buffered_socket.cc byte_queue.cc certs.cc endpoint.cc fast_gcm.cc listener.cc names.cc openssl.cc
           plain_transport.cc revocation.cc stream.cc tcp_socket.cc tls_context.cc tls_error.cc
           tls_transport.cc
   LINKS pf_os OpenSSL::SSL ${IPSEC_MB})

@@ -47,6 +47,10 @@ std::string join_host_port(std::string_view host, uint16_t port) {
 }
 
 Result<Endpoint> Endpoint::resolve(const std::string& host, uint16_t port) {
+  return PF_TRY(resolve_all(host, port)).front();
+}
+
+Result<std::vector<Endpoint>> Endpoint::resolve_all(const std::string& host, uint16_t port) {
   addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
@@ -55,11 +59,16 @@ Result<Endpoint> Endpoint::resolve(const std::string& host, uint16_t port) {
                 "resolving '{}': {}; check the name, or give an address", host,
                 ::gai_strerror(error));
   }
-  Endpoint endpoint;
-  endpoint.size_ = found->ai_addrlen;
-  std::memcpy(&endpoint.address_, found->ai_addr, found->ai_addrlen);
+  std::vector<Endpoint> all;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    Endpoint endpoint;
+    endpoint.size_ = one->ai_addrlen;
+    std::memcpy(&endpoint.address_, one->ai_addr, one->ai_addrlen);
+    if (std::ranges::count(all, endpoint.host(), &Endpoint::host) == 0)
+      all.push_back(endpoint.with_port(port));
+  }
   ::freeaddrinfo(found);
-  return endpoint.with_port(port);
+  return all;
 }
 
 Result<Endpoint> Endpoint::local_of(int socket) {

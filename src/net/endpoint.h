@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -29,6 +30,7 @@ class Endpoint {
   // Takes the first address that `host` has. A name may block in the resolver; an address never
   // does. A name that does not exist is kInvalid, and a resolver that does not answer is kFailed.
   static Result<Endpoint> resolve(const std::string& host, uint16_t port);
+  static Result<std::vector<Endpoint>> resolve_all(const std::string& host, uint16_t port);
 
   // The two ends of a socket.
   static Result<Endpoint> local_of(int socket);

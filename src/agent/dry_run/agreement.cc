@@ -1,29 +1,14 @@
 #include "agent/dry_run/agreement.h"
 
-#include <netdb.h>
-
 #include "agent/dry_run/inquiry.h"
 #include "agent/migration/dial.h"
+#include "net/names.h"
 #include "os/random.h"
 
 namespace pageferry {
 namespace {
 
 constexpr Duration kPatience = 5s;
-
-Result<std::vector<std::string>> names_for(const std::string& address) {
-  addrinfo hints{.ai_flags = AI_NUMERICHOST};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(address.c_str(), nullptr, &hints, &found) != 0) {
-    return fail(Error::Kind::kInvalid, "{} is not an IP address", address);
-  }
-  std::array<char, kMaxHostBytes + 1> name{};
-  int status = ::getnameinfo(found->ai_addr, found->ai_addrlen, name.data(), name.size(), nullptr,
-                             0, NI_NAMEREQD);
-  ::freeaddrinfo(found);
-  if (status != 0) return std::vector{address};
-  return std::vector<std::string>{name.data(), address};
-}
 
 Result<> check_fit(const wire::Prospect& prospect) {
   if (!prospect.obstacle.view().empty()) return fail("{}", prospect.obstacle.view());

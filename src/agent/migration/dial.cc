@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 
+#include "net/names.h"
+
 namespace pageferry {
 
 Result<Endpoint> locate(const Host& host, const std::string& name, uint16_t port) {
@@ -9,7 +11,7 @@ Result<Endpoint> locate(const Host& host, const std::string& name, uint16_t port
   if (::inet_pton(name.contains(':') ? AF_INET6 : AF_INET, name.c_str(), &address) == 1) {
     return Endpoint::resolve(name, port);
   }
-  return ask_resolver<Endpoint>(host, [name, port] { return Endpoint::resolve(name, port); });
+  return ask_resolver<Endpoint>(host, [name, port] { return find_listener(name, port); });
 }
 
 Result<Endpoint> locate_destination(const Host& host, const Record& record, Channel channel) {
