@@ -122,7 +122,7 @@ def test_too_few_huge_pages(rig, a, b, vm):
     (small := rig.directory / "hugetlbfs").mkdir()
     b.wrapper = ["unshare", "--mount", "sh", "-c", mount, small]
     guest, _ = vm.boot(a), vm.expect(b, "--memory-dir", small)
-    assert_error(a, b, MIGRATION_FAILED, "too few huge pages.*nr_hugepages")
+    assert_error(a, b, MIGRATION_FAILED, "too few huge pages.*its hugetlbfs is full at 8.00 MiB")
     assert_untouched(guest)
 
 

@@ -1,11 +1,13 @@
 #include "memory/guest_memory.h"
 
+#include <linux/mempolicy.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <set>
 
@@ -15,6 +17,20 @@
 
 namespace pageferry {
 namespace {
+
+std::string how_to_get_huge_pages(const RegionFile& file, uint64_t page_bytes) {
+  struct statfs mount{};
+  if (::fstatfs(file.fd.get(), &mount) == 0 && mount.f_blocks > 0 && mount.f_bfree == 0) {
+    return fmt::format("its hugetlbfs is full at {}, so mount that with a larger size",
+                       format_size(mount.f_blocks * page_bytes));
+  }
+  const bool is_bound = (file.numa.mode & ~MPOL_MODE_FLAGS) == MPOL_BIND && file.numa.nodes != 0;
+  const std::string pool =
+      is_bound ? fmt::format("devices/system/node/node{}", std::countr_zero(file.numa.nodes))
+               : "kernel/mm";
+  return fmt::format("reserve them by raising /sys/{}/hugepages/hugepages-{}kB/nr_hugepages", pool,
+                     page_bytes / kKiB);
+}
 
 bool has_shrunk(const RegionFile& file) {
   struct stat status{};
@@ -232,10 +248,9 @@ Error GuestMemory::explain_shortage(size_t region) const {
   uint64_t page_bytes = shapes()[region].page_bytes;
   uint64_t needed = 0;
   for (RegionShape shape : shapes()) needed += shape.page_bytes == page_bytes ? shape.bytes : 0;
-  return fail(
-             "allocating guest memory: too few huge pages: the VM needs {} of {}; reserve them by "
-             "raising /sys/kernel/mm/hugepages/hugepages-{}kB/nr_hugepages",
-             needed / page_bytes, format_size(page_bytes), page_bytes / kKiB)
+  return fail("allocating guest memory: too few huge pages: the VM needs {} of {}; {}",
+              needed / page_bytes, format_size(page_bytes),
+              how_to_get_huge_pages(files_[region], page_bytes))
       .error();
 }
 
