@@ -11,6 +11,7 @@
 #include <optional>
 #include <sstream>
 
+#include "agent/host/left_paused.h"
 #include "daemon/printable.h"
 
 namespace pageferry {
@@ -99,8 +100,9 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
     // An older agent has not noted these.
     text >> figures.is_unknown >> figures.ending >> figures.has_namesake >> figures.has_copied >>
         std::quoted(figures.vm) >> std::quoted(figures.record) >> figures.still_paused >>
-        figures.runs_twice >> figures.arrived_stopped >> std::ws;
-    std::getline(text, figures.arrived_at);
+        figures.runs_twice >> figures.arrived_stopped;
+    const bool tells_of_pause = !text.fail();
+    std::getline(text >> std::ws, figures.arrived_at);
     bool is_open_here = !figures.vm.empty() && figures.outcome == v1::OUTCOME_UNSPECIFIED;
     bool needs_record = figures.outcome != v1::OUTCOME_COMPLETED && !figures.has_namesake &&
                         figures.record.empty() && !is_open_here;
@@ -116,6 +118,9 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
         std::clamp(figures.millionths / 1e6, std::min(record->progress(), 1.0), 1.0));
     if (!figures.is_unknown) record->clear_progress_is_unknown();
     record->set_passes(std::max(record->passes(), figures.passes));
+    if (record->still_paused() && figures.ending == record->outcome() && tells_of_pause &&
+        !figures.still_paused)
+      show_as_resumed(*record);
     // A source's ending comes with duties that are not noted here.
     bool is_open = record->phase() != v1::PHASE_ENDED ||
                    (record->has_kept_in() && record->kept_in() != v1::PHASE_ENDED);
