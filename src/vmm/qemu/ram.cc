@@ -12,6 +12,7 @@
 #include <memory>
 #include <sstream>
 
+#include "base/vm_spec.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -162,6 +163,11 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     qemu.memory_region_ref(ram.blocks_.back().region);
     held.blocks_.push_back(ram.blocks_.back());
   }
+  std::vector<RegionShape> shapes(ram.regions_.size());
+  for (size_t i = 0; i < shapes.size(); ++i)
+    shapes[i] = {ram.regions_[i].length, ram.page_bytes_[i]};
+  if (Result<> valid = validate_shapes(shapes); !valid)
+    return fail(kRefused, "{}. Change the VM's memory", valid.error().message);
   held = {};
   return ram;
 }
