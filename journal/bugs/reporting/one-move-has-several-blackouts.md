@@ -1,0 +1,14 @@
+# One move has several blackouts
+
+**Open.** No cure was tried yet.
+
+Found by an independent tester.
+
+| when | figures | cause |
+| --- | --- | --- |
+| A cancel in the pause, before the state has arrived | The source says 2,027 ms. The destination says 18, in place of "not known here" | `write_times` counts the VM as paused only once the state has come |
+| The source's agent restarts in the pause, before it has saved its steps | `status` says 1,194 ms, and `explain` 1,767 | The next agent offers the state anew. `offset_between` aligns the clocks as if the load had followed that offer, and `length_of` then drops the true figure as too short |
+
+In 170 of 3,348 completed moves the two hosts also differed by over 0.5 ms, even without a fault. The likely cause is the `max` in `Migration::add_edges`. No test shows that.
+
+**Tests.** `test_a_destination_gives_no_other_blackout_for_a_vm_that_stayed` and `test_explain_has_the_blackout_of_status_after_a_restart_in_the_pause` are expected to fail.

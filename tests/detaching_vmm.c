@@ -1,0 +1,46 @@
+// usage: detaching_vmm SOCKET boot|incoming
+// A VMM of 4 MiB with no vCPUs. An input line with "power_off" or "power_on" notes that, and one
+// with "exit" ends it. One with "attach_again" detaches and attaches, and is answered with the
+// `refusal`, if there is one.
+
+#define _GNU_SOURCE
+#include <pageferry.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+enum { kBytes = 4 << 20 };
+
+static int succeed(void* context) { return 0; }
+static int on_save(void* context, pageferry_state* state) { return 0; }
+static int on_load(void* context, const void* state, size_t bytes) { return 0; }
+static void on_ended(void* context, pageferry_ending ending) {}
+
+int main(int count, char** words) {
+  int incoming = strcmp(words[2], "incoming") == 0, fd = memfd_create("guest", 0);
+  if (ftruncate(fd, kBytes) != 0) return 1;
+  char* memory = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  if (!incoming) memset(memory, 1, kBytes);
+  pageferry_region region = {memory, kBytes, fd, 0};
+  pageferry_options options = {.size = sizeof options,
+                               .socket = words[1],
+                               .name = "small",
+                               .regions = &region,
+                               .region_count = 1,
+                               .flags = incoming | PAGEFERRY_TRACKED_WRITES,
+                               .callbacks = {succeed, on_save, on_load, succeed, on_ended}};
+  pageferry_vm* vm = pageferry_attach(&options);
+  if (vm == NULL) return 1;
+  dprintf(1, "{\"event\":\"ready\"}\n");
+  for (char line[99]; fgets(line, sizeof line, stdin) != NULL;) {
+    if (strstr(line, "power_off")) pageferry_note_shutdown(vm, 1);
+    if (strstr(line, "power_on")) pageferry_note_shutdown(vm, 0);
+    if (strstr(line, "attach_again")) {
+      pageferry_detach(vm);
+      vm = pageferry_attach(&options);
+    }
+    dprintf(1, "{\"event\":\"ok\",\"refusal\":\"%s\"}\n", vm ? "" : pageferry_last_error());
+    if (strstr(line, "exit")) return 0;
+  }
+}

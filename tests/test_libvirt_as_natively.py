@@ -1,0 +1,82 @@
+"""Domains and orders that work with QEMU's own migration."""
+
+import pytest
+import test_libvirt
+from fleets import happens
+from known import known_issue, the_known_issue
+from libvirt import Domain, Move
+from rig import wait_until
+from rig.units import MiB
+from test_libvirt import CRAWL, booted, moved
+from test_libvirt_postcopy_orders import ORDER, was_ordered
+
+pytestmark = pytest.mark.heavy
+cloud = test_libvirt.cloud
+
+WITHOUT_A_GUEST = """<domain type='qemu'><name>$name</name><memory unit='MiB'>$mib</memory>
+<memoryBacking>$backing</memoryBacking><os><type machine='pc-q35-7.2'>hvm</type></os>
+<devices><emulator>$emulator</emulator>$devices</devices></domain>"""
+
+
+def firmware_only(cloud, more_backing="", **options):
+    domain = Domain(cloud, **options)
+    domain.fields["backing"] += more_backing
+    domain.template = cloud.storage / "template"
+    domain.template.write_text(WITHOUT_A_GUEST)
+    cloud.members[0].virsh("create", domain.xml())
+    return domain
+
+
+def await_attach(host):
+    wait_until(lambda: "(libvirt)" in host.agent.cli("list", "--vms").stdout, "QEMU to attach")
+
+
+def test_a_domain_that_is_no_whole_number_of_huge_pages_moves(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = firmware_only(cloud, mib=65)
+    if domain.memory != "huge":
+        pytest.skip("this machine has too few huge pages")
+    assert "not a whole number" in moved(domain, alpha, beta).why_native()
+    assert beta.state("db1") == "running (migrated)"
+
+
+@known_issue("preallocated memory arrives thin")
+def test_preallocated_memory_arrives_allocated(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = firmware_only(cloud, "<allocation mode='immediate'/>", mib=128, memory="small")
+    await_attach(alpha)
+    assert alpha.allocated("db1") == 128 * MiB
+    assert moved(domain, alpha, beta).by_pageferry()
+    with the_known_issue():
+        assert beta.allocated("db1") == 128 * MiB
+
+
+def test_a_suspend_ends_the_move_of_a_domain_without_a_dirty_log(cloud):
+    """Its card leaves it without one, and comparing it takes over the allowed downtime."""
+    alpha, beta = cloud.hosts("alpha", "beta")
+    card = "<interface type='bridge'><source bridge='br0'/><model type='vmxnet3'/></interface>"
+    domain = firmware_only(cloud, mib=1024, memory="small", devices=card)
+    await_attach(alpha)
+    alpha.virsh("migrate-setmaxdowntime db1 20; suspend db1; resume db1")
+    move = Move(domain, alpha, beta, "--postcopy")
+    move.await_progress(lambda job: job.get("memory_iteration", 0) > 200)
+    alpha.virsh("suspend", "db1")
+    move.succeed()
+    assert move.by_pageferry().postcopy_s == 0
+
+
+@known_issue("a restart of the agent forgets an order of postcopy")
+def test_an_accepted_order_of_postcopy_outlasts_a_restart(cloud):
+    began, cue = cloud.storage / "began", cloud.storage / "cue"
+    slow = f'touch {began}; until [ -e {cue} ]; do sleep 0.1; done; exec {ORDER[0]} "$0"'
+    config = {"libvirt.postcopy_command": ["sh", "-c", slow]}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    Move(booted(cloud, memory="small", vcpus=1), alpha, beta, "--postcopy", *CRAWL).await_progress()
+    assert alpha.agent.cli("postcopy", "db1").returncode == 0
+    wait_until(began.exists, "the command")
+    alpha.agent.stop()
+    alpha.agent.start()
+    alpha.agent.wait("db1", lambda now: now.phase == "precopy")
+    cue.touch()
+    with the_known_issue():
+        assert happens(lambda: was_ordered(alpha), 5)
