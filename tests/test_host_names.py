@@ -7,6 +7,8 @@ from rig.network import Namespace
 from support import assert_moved, spec
 from test_libvirt import booted, moved
 
+pytestmark = pytest.mark.heavy
+
 WITH_OUR_NAMES = 'mount --bind "$0/hosts" /etc/hosts; mount --bind "$0/nss" /etc/nsswitch.conf; '
 
 
@@ -60,7 +62,6 @@ def test_if_none_does_each_is_named(rig):
     assert "10.8.0.2:7420: Network is unreachable" in told
 
 
-@pytest.mark.heavy
 @pytest.mark.parametrize(
     "lines",
     ["beta.example.test beta", "compute-2 beta", "beta.example.test\n10.1.0.2 beta"],
