@@ -104,3 +104,16 @@ def test_a_suspended_domain_is_stale_after_a_boot_elsewhere(rig):
     beta.virsh("destroy", "db1")
     with pytest.raises(VirshError, match="this copy is stale"):
         alpha.virsh("resume", "db1")
+
+
+def test_an_image_that_a_mirror_has_left_behind_refuses_nothing(rig, a, disk):
+    (vm := Counting(rig, a, QEMU, *disk)).await_counting()
+    mirror = {"device": "virtio0", "target": str(rig.directory / "new.qcow2"), "sync": "full"}
+    vm.monitor.execute("drive-mirror", mirror)
+    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the mirror")
+    vm.monitor.execute("block-job-complete", {"device": "virtio0"})
+    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
+    boot_and_shut_down(rig, QEMU, disk)
+    for command in "stop", "cont":
+        vm.monitor.execute(command)
+    vm.await_counting()

@@ -6,7 +6,7 @@ Found by an independent tester. Such a VMM unlocks in `pause` and locks in `resu
 
 **Cause.** The library locks a byte of the image before it calls `resume`, through another open file.
 
-**Fix.** If `resume` fails, the library lets go of its locks on images, calls it again, and then takes those that the VMM has not. If that fails too, the next try passes the whole fence again.
+**Fix.** If `resume` fails, the library lets go of its locks on images, calls it again, and then takes those that the VMM has not. If that fails too, it looks for a run in between. At first it then dropped all its locks, and an independent tester booted the VM beside it: see `AResumeThatFailsKeepsTheLock`.
 
 **Why not always let go.** A boot could then come between the mark and the guest's start, in every move of a VMM that locks nothing. Now that takes a resume that has failed for another reason, and a boot during the second call.
 A VMM that waits for its lock, with `F_SETLKW`, never fails and so still waits for ever. Nothing tells it from one that waits for a page.

@@ -196,7 +196,8 @@ bool Fence::lend_images() {
 void Fence::reclaim_images(bool started) {
   ScopedLock lock(mutex_);
   lends_images_ = false;
-  if (!started) state_ = State::kStopped;
+  if (!started && !at_each_place([this](Place& place) { return take_at(place); }))
+    state_ = State::kStopped;
   for (Place& place : places_) {
     if (holds(place) && !place.file.is_open()) place.note(place.file.lock(vm_));
   }

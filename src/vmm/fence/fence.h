@@ -64,8 +64,8 @@ class Fence {
   void handle_boot();
   void handle_stop();
   // For a VMM that locks whole images itself, in whose way our locks are. The first lets go of
-  // those until the second, and returns whether there were any. If the second finds that the VM has
-  // not `started`, the next start is checked anew.
+  // those until the second, and returns whether there were any. Unless the VM has `started`, the
+  // second also looks for a run meanwhile, after which take() refuses this copy.
   bool lend_images();
   void reclaim_images(bool started);
   // Call it after set_disks() has added one. A VM that stands still marks that as it starts.

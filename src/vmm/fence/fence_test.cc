@@ -271,6 +271,17 @@ TEST_P(FenceTest, AFullMarkThatComesBackOldRefusesNothing) {
   }
 }
 
+TEST_P(FenceTest, AResumeThatFailsKeepsTheLock) {
+  Vmm owner = boot();
+  owner->lend_images();
+  owner->reclaim_images(/*started=*/false);
+  EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
+  if (!owner->lend_images()) return;
+  boot();
+  owner->reclaim_images(/*started=*/false);
+  EXPECT_THAT(refusal(owner->take()), HasSubstr("is stale"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Homes, FenceTest,
                          testing::Values(MarkFile::Kind::kImage, MarkFile::Kind::kOwnFile));
 

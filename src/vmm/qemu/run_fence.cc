@@ -77,9 +77,16 @@ Result<> RunFence::take_for_resume() {
 
 // `cont` takes the disks, and may write to them, before pass() is reached.
 Result<> RunFence::admit_cont() {
-  if (has_refused_resume_) PF_TRY(check());
+  if (has_refused_resume_) PF_TRY(try_with_present_disks(&Fence::check));
   gate_.await("start");
-  return check();
+  return try_with_present_disks(&Fence::check);
+}
+
+// Nothing tells of an image that a mirror or an unplug has left behind, and others may use.
+Result<> RunFence::try_with_present_disks(Result<> (Fence::*step)()) {
+  if ((this->*step)()) return {};
+  use_disks(list_disks());
+  return (this->*step)();
 }
 
 // QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
@@ -88,7 +95,7 @@ void RunFence::pass() {
   gate_.await("start");
   if (!knows_disks_.exchange(true)) use_disks(list_disks());
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
-    Result<> started = start();
+    Result<> started = try_with_present_disks(&Fence::start);
     if (started) return keep_renewing();
     if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
   }

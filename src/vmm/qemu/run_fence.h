@@ -32,6 +32,7 @@ class RunFence final : public fence::Fence {
   // QEMU calls these with its big lock.
   Result<> admit_cont();
   void pass();
+  Result<> try_with_present_disks(Result<> (Fence::*step)());
 
   struct Files {
     std::vector<std::string> written, backing;
