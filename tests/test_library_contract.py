@@ -34,6 +34,13 @@ def exit_in_precopy(rig, a, b, noted_before):
     return a.wait(move)
 
 
+@known_issue("a VM that is shut down just before its move is called lost")
+def test_a_shutdown_just_before_the_move_is_no_loss(rig, a, b):
+    ended = exit_in_precopy(rig, a, b, ["power_off"])
+    with the_known_issue():
+        assert (ended.outcome, ended.shut_down) == ("cancelled", True)
+
+
 @known_issue("a VM that is shut down, and exits as its move begins, is called lost")
 def test_nor_is_it_if_the_vmm_never_reads_the_ledger(rig, a, b):
     leaving = leaving_vmm(rig, a, b, ["power_off"])
