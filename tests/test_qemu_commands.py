@@ -310,15 +310,20 @@ def test_nor_to_one_that_has_opened_a_base_before_a_commit_grew_it(rig, a, b, qe
     top = image(rig, "-b", base, "-F", "qcow2")
     vm = Counting(rig, a, qemu, *drive(base if overlay_from == "precopy" else top))
     arriving = Counting(rig, b, qemu, *drive(base), incoming=True)
-    in_precopy(a, b)
     if overlay_from == "precopy":
+        in_precopy(a, b)
         snapshot = {"device": "disk", "snapshot-file": str(top), "mode": "existing"}
         vm.monitor.execute("blockdev-snapshot-sync", snapshot)
     vm.monitor.execute("block-commit", {"device": "disk"})
     wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "ready", "the commit")
     vm.monitor.execute("block-job-complete", {"device": "disk"})
     await_jobs(vm)
-    a.switch_over("db1")
-    assert finish(a, b) == "failed" and "the size of the disk" in arriving.log.read_text()
+    if overlay_from == "precopy":
+        a.switch_over("db1")
+        assert finish(a, b) == "failed" and "the size of the disk" in arriving.log.read_text()
+    else:
+        assert move(a, b) == "failed" and "the size of the disk" in a.status("db1").reason
+        arriving.process.kill()
+        wait_until(lambda: not b.vms(), "that QEMU to go")
     Counting(rig, b, qemu, *drive(base), incoming=True)
     assert move(a, b) == "completed"

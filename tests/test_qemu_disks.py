@@ -100,7 +100,9 @@ def test_a_vm_whose_disk_has_got_an_overlay_moves_only_where_that_is_known(rig, 
     assert move(a, b) == "completed" and holds_the_write(vm)
 
     Counting(rig, a, qemu, *old, incoming=True)
-    assert move(b, a) == "failed" and holds_the_write(vm)
+    back = b.wait(b.migrate("db1", a).id)
+    assert back.outcome == "failed" and "overlay.qcow2 over" in back.reason
+    assert holds_the_write(vm)
 
 
 def test_a_device_that_was_plugged_in_is_not_left_behind(rig, a, b, qemu):

@@ -67,6 +67,27 @@ def test_a_poorer_cpu_is_named(rig, a, b, qemu):
     assert_stays(a, b, leaving, LACK)
 
 
+@pytest.mark.parametrize(
+    "name, here, there",
+    [
+        ("vendor", "GenuineIntel", "AuthenticAMD"),
+        ("phys-bits", 46, 36),
+        ("level", 13, 6),
+        ("pmu", "true", "false"),
+        ("hv-relaxed", "true", "false"),
+    ],
+)
+def test_so_is_a_poorer_setting_of_the_cpu(rig, a, b, qemu, kvm, name, here, there):
+    options = (["-accel", "kvm", "-cpu", f"qemu64,{name}={value}"] for value in (here, there))
+    leaving, _ = pair(rig, a, b, qemu, *options)
+    assert_stays(a, b, leaving, f"vCPUs' {name} is {here} at the source, and {there} at the")
+
+
+def test_a_later_model_with_richer_settings_will_do(rig, a, b, qemu):
+    options = ["-cpu", "Nehalem"], ["-cpu", "Haswell-noTSX,level=15"]
+    assert_moves(a, b, pair(rig, a, b, qemu, *options)[1])
+
+
 def test_so_is_a_feature_that_qemu_has_left_out_of_the_same_model(rig, a, b, kvm):
     """TCG has 3DNow, which hosts have long ceased to have."""
     model = ("-cpu", "qemu64,+3dnow")

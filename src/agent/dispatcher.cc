@@ -104,8 +104,7 @@ Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, cons
       return std::unexpected(copy.error());
     }
     (*file)->ledger().marks().follows_cancelled = previous_if_cancelled(vm);
-    // A device may have been plugged in since the last answer. Begin would hold this one up.
-    vm->ask_for_traits();
+    std::ignore = vm->traits_for(record.id.value);  // Begin would hold the answer up.
     // From here on the migration outlives this agent.
     vm->begin(*std::move(copy));
     auto migration = std::make_shared<Outgoing>(host_, *std::move(file), vm);

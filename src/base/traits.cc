@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <charconv>
 #include <ranges>
 #include <vector>
 
@@ -16,6 +17,9 @@ constexpr std::string_view kCpu = "cpu";
 constexpr std::string_view kNative = "cpu-is-native";
 constexpr std::string_view kLeftOut = "cpu-left-out";
 constexpr std::string_view kHostCpu = "host-cpu";
+constexpr std::string_view kObstacle = "=obstacle";
+constexpr std::string_view kSetting = "=cpu ";
+constexpr std::string_view kDisk = "=disk ";
 
 // So many names fit in a reason, with the advice after them.
 constexpr size_t kMostNamed = 10;
@@ -71,51 +75,7 @@ std::string list_of(const Features& features) {
   return fmt::format("{} and {} more", text, features.size() - kMostNamed);
 }
 
-}  // namespace
-
-Traits Traits::parse(std::string_view text) {
-  Traits traits;
-  for (auto letters : std::views::split(text, '\n')) {
-    std::string_view line(letters.begin(), letters.end());
-    size_t sign = line.find('=');
-    if (sign == 0 || sign == std::string_view::npos) continue;
-    std::string_view name = line.substr(0, sign), value = line.substr(sign + 1);
-    if (name == kCpu) {
-      traits.cpu = words_in(value);
-    } else if (name == kNative) {
-      traits.is_native = value == "yes";
-    } else if (name == kLeftOut) {
-      traits.left_out = words_in(value);
-    } else if (name == kHostCpu) {
-      traits.host_cpu = words_in(value);
-    } else {
-      traits.things[std::string(name)] = value;
-    }
-  }
-  return traits;
-}
-
-std::string Traits::text() const {
-  std::string text;
-  auto add = [&](std::string_view name, const std::string& value) {
-    std::string line = fmt::format("{}{}={}", text.empty() ? "" : "\n", name, value);
-    if (!value.empty() && text.size() + line.size() <= kMaxBytes) text += line;
-  };
-  add(kCpu, fmt::format("{}", fmt::join(cpu, " ")));
-  add(kNative, is_native ? "yes" : "");
-  add(kLeftOut, fmt::format("{}", fmt::join(left_out, " ")));
-  for (const auto& [name, value] : things) add(name, value);
-  add(kHostCpu, fmt::format("{}", fmt::join(host_cpu, " ")));
-  return text;
-}
-
-Result<> check_can_run(const Traits& source, const Traits& destination) {
-  if (Features missing = missing_features(source, destination); !missing.empty()) {
-    return fail(kRefused,
-                "the vCPUs at the destination would lack {}, which the guest may be using. Choose "
-                "a host that has them, or restart the VM with a CPU model that both hosts have",
-                list_of(missing));
-  }
+Result<> check_things(const Traits& source, const Traits& destination) {
   if (!destination.are_told()) return {};
   // One that differs is more often the cause than one that is absent.
   for (bool must_be_there : {false, true}) {
@@ -129,6 +89,96 @@ Result<> check_can_run(const Traits& source, const Traits& destination) {
           "devices and firmware files there",
           name, value, is_absent ? "absent" : there->second);
     }
+  }
+  return {};
+}
+
+std::optional<uint64_t> amount_in(std::string_view text) {
+  if (text == "true" || text == "false") return text == "true" ? 1 : 0;
+  uint64_t number = 0;
+  auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+Result<> check_cpu_settings(const Traits& source, const Traits& destination) {
+  for (const auto& [name, value] : source.cpu_settings) {
+    auto there = destination.cpu_settings.find(name);
+    if (there == destination.cpu_settings.end() || there->second == value) continue;
+    if (std::optional needed = amount_in(value); needed && amount_in(there->second) > needed)
+      continue;
+    return fail(kRefused,
+                "the vCPUs' {} is {} at the source, and {} at the destination. Choose a host and "
+                "a CPU model that give the guest what it has now",
+                name, value, there->second);
+  }
+  return {};
+}
+
+}  // namespace
+
+Traits Traits::parse(std::string_view text) {
+  Traits traits;
+  for (auto letters : std::views::split(text, '\n')) {
+    std::string_view line(letters.begin(), letters.end());
+    size_t sign = line.find('=', 1);
+    if (sign == std::string_view::npos) continue;
+    std::string_view name = line.substr(0, sign), value = line.substr(sign + 1);
+    if (name == kCpu) {
+      traits.cpu = words_in(value);
+    } else if (name == kNative) {
+      traits.is_native = value == "yes";
+    } else if (name == kLeftOut) {
+      traits.left_out = words_in(value);
+    } else if (name == kHostCpu) {
+      traits.host_cpu = words_in(value);
+    } else if (name == kObstacle) {
+      traits.obstacle = value;
+    } else if (name.starts_with(kSetting)) {
+      traits.cpu_settings[std::string(name.substr(kSetting.size()))] = value;
+    } else if (name.starts_with(kDisk)) {
+      if (std::optional disk = DiskTraits::parse(std::string(value)))
+        traits.disks[std::string(name.substr(kDisk.size()))] = *disk;
+    } else if (!name.starts_with('=')) {
+      traits.things[std::string(name)] = value;
+    }
+  }
+  return traits;
+}
+
+std::string Traits::text(size_t most) const {
+  std::string text;
+  auto add = [&](std::string_view name, const std::string& value) {
+    std::string line = fmt::format("{}={}", name, value);
+    std::ranges::replace(line, '\n', ' ');  // A file's name may have one.
+    if (!text.empty()) line.insert(0, 1, '\n');
+    if (!value.empty() && text.size() + line.size() <= most) text += line;
+  };
+  add(kCpu, fmt::format("{}", fmt::join(cpu, " ")));
+  add(kNative, is_native ? "yes" : "");
+  add(kLeftOut, fmt::format("{}", fmt::join(left_out, " ")));
+  for (const auto& [name, value] : things) add(name, value);
+  add(kObstacle, obstacle);
+  for (const auto& [name, value] : cpu_settings) add(fmt::format("{}{}", kSetting, name), value);
+  for (const auto& [name, disk] : disks) add(fmt::format("{}{}", kDisk, name), disk.text());
+  add(kHostCpu, fmt::format("{}", fmt::join(host_cpu, " ")));
+  return text;
+}
+
+Result<> check_can_run(const Traits& source, const Traits& destination) {
+  if (!source.obstacle.empty()) return fail(kRefused, "at the source, {}", source.obstacle);
+  if (!destination.obstacle.empty())
+    return fail(kRefused, "at the destination, {}", destination.obstacle);
+  if (Features missing = missing_features(source, destination); !missing.empty()) {
+    return fail(kRefused,
+                "the vCPUs at the destination would lack {}, which the guest may be using. Choose "
+                "a host that has them, or restart the VM with a CPU model that both hosts have",
+                list_of(missing));
+  }
+  PF_TRY(check_things(source, destination));
+  PF_TRY(check_cpu_settings(source, destination));
+  for (const auto& [address, disk] : source.disks) {
+    auto there = destination.disks.find(address);
+    if (there != destination.disks.end()) PF_TRY(check_same_disk(disk, there->second));
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/disk_traits.h"
 #include "base/result.h"
 
 namespace pageferry {
@@ -13,14 +14,15 @@ namespace pageferry {
 // lines of `name=value`, and its agent adds the flags of the host's CPU. See docs/vmm.md.
 struct Traits {
   using Features = std::set<std::string>;
+  using Disks = std::map<std::string, DiskTraits>;
 
   static constexpr size_t kMaxBytes = size_t{16} << 10;
 
-  // It takes any text, and passes over lines that have no name.
+  // It takes any text, and passes over lines that it does not understand.
   static Traits parse(std::string_view text);
-  // Lines that would take it over kMaxBytes are left out. All that a VMM has told in so many bytes
+  // Lines that would take it over `most` are left out. All that a VMM has told in so many bytes
   // fits, since the host's flags come last.
-  std::string text() const;
+  std::string text(size_t most = kMaxBytes) const;
   // Whether a VMM has told anything.
   bool are_told() const { return !cpu.empty() || !things.empty(); }
 
@@ -34,6 +36,17 @@ struct Traits {
   Features host_cpu;
   // Such as "the machine type". A destination needs each of the source's, and the same.
   std::map<std::string, std::string> things;
+
+  // The lines of the rest start with `=`. The last release passes over those, where it would take
+  // any other for a thing that its own VMMs lack.
+
+  // Why the VM cannot leave this VMM now, or come to it.
+  std::string obstacle;
+  // What the vCPUs have apart from features. Each that both VMMs tell has to be the same at the
+  // destination, or a larger number, or `true` for `false`.
+  std::map<std::string, std::string> cpu_settings;
+  // By their addresses. Those that both VMMs tell are compared.
+  Disks disks;
 
   bool operator==(const Traits&) const = default;
 };

@@ -174,7 +174,8 @@ Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::s
   prospect.runs_vm = host.vms.runs(hello.vm.view());
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
   const Traits theirs = Traits::parse(hello.traits);
-  Traits ours = vmm && !hello.traits.empty() ? PF_TRY((*vmm)->traits()) : Traits();
+  Traits ours =
+      vmm && !hello.traits.empty() ? PF_TRY((*vmm)->traits_for(hello.id.value)) : Traits();
   Result<> can_run = check_can_run(theirs, on_this_host(std::move(ours), root));
   if (!can_run && (vmm || prospect.launches))
     prospect.obstacle = std::string_view(can_run.error().message);

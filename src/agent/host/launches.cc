@@ -123,7 +123,6 @@ Result<> Launches::admit(const Vm& vm) {
   lock.unlock();
   PF_TRY(vms_.admit(vm, strays ? v1::Vm::STATE_GONE : v1::Vm::STATE_WAITING));
   if (strays) discard(*vm);
-  if (!strays) vm->ask_for_traits();  // A dry run cannot wait for the answer.
   lock.lock();
   discard_strays();
   return {};

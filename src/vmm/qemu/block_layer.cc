@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <memory>
 #include <span>
 #include <system_error>
@@ -11,7 +12,6 @@
 
 #include "base/units.h"
 #include "os/wait.h"
-#include "vmm/qemu/exports.h"
 
 namespace pageferry::qemu::block_layer {
 namespace {
@@ -19,6 +19,7 @@ namespace {
 // QEMU's types, or as much of their starts as we read.
 struct BlockBackend;
 struct BlockDriverState;
+struct BdrvDirtyBitmap;
 
 struct BdrvChild {
   BlockDriverState* node;
@@ -33,11 +34,14 @@ constexpr int kWritable = 0x2;
 constexpr int kNoFlush = 0x200;
 constexpr int kInactive = 0x800;
 
+constexpr uint64_t kPermissionToWrite = 0x2;
+constexpr uint32_t kBitmapIsBusy = 0x1;
+
 constexpr std::string_view kFiltersOfJobs[] = {"commit_top", "copy-before-write", "copy-on-read",
                                                "mirror_top"};
 
 // A client learns of a reset connection by a request that fails, and only then connects again.
-constexpr Duration kPatienceForStorage = 500ms;
+constexpr Duration kPatienceForStorage = 250ms;
 constexpr Duration kBetweenReads = 2ms;
 
 struct Functions {
@@ -57,11 +61,29 @@ struct Functions {
   void* (*context)(BlockDriverState*) = link("bdrv_get_aio_context");
   int (*read)(BdrvChild*, int64_t offset, int64_t bytes, void* into,
               int flags) = link("bdrv_pread");
+  int64_t (*length)(BlockDriverState*) = link("bdrv_getlength");
+  void (*backing_name)(BlockDriverState*, char* into, int size) = link("bdrv_get_backing_filename");
   void (*activate_all)(QemuError**) = link("bdrv_activate_all");
 
   BlockBackend* (*next_backend)(BlockBackend*) = link("blk_all_next");
   BdrvChild* (*root)(BlockBackend*) = link("blk_root");
   void* (*device)(BlockBackend*) = link("blk_get_attached_dev");
+  char* (*device_name)(BlockBackend*) = link("blk_get_attached_dev_id");
+  const char* (*backend_name)(BlockBackend*) = link("blk_name");
+  void (*permissions)(BlockBackend*, uint64_t* own, uint64_t* shared) = link("blk_get_perm");
+
+  BdrvDirtyBitmap* (*first_bitmap)(BlockDriverState*) = link("bdrv_dirty_bitmap_first");
+  BdrvDirtyBitmap* (*next_bitmap)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_next");
+  const char* (*bitmap_name)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_name");
+  bool (*is_persistent)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_get_persistence");
+  int (*check_bitmap)(BdrvDirtyBitmap*, uint32_t refused,
+                      QemuError**) = link("bdrv_dirty_bitmap_check");
+  bool (*migrates_bitmaps)() = link("migrate_dirty_bitmaps");
+
+  const void* run_states = link("RunState_lookup");
+  int (*number_of)(const void* names, const char* name, int otherwise,
+                   QemuError**) = link("qapi_enum_parse");
+  bool (*is_in_state)(int state) = link("runstate_check");
 
   const char* (*error_text)(const QemuError*) = link("error_get_pretty");
   void (*free_error)(QemuError*) = link("error_free");
@@ -155,6 +177,47 @@ Result<> check_storage(BdrvChild* child, std::initializer_list<int> harmless = {
   }
 }
 
+// Those that have a name. The others are QEMU's own.
+std::vector<BdrvDirtyBitmap*> bitmaps_of(BlockDriverState* node, bool persistent) {
+  std::vector<BdrvDirtyBitmap*> found;
+  for (auto* one = qemu().first_bitmap(node); one != nullptr; one = qemu().next_bitmap(one)) {
+    if (qemu().bitmap_name(one) != nullptr && qemu().is_persistent(one) == persistent)
+      found.push_back(one);
+  }
+  return found;
+}
+
+// Such as an export. QEMU takes the permission away only from a device or a drive with a name.
+bool has_another_writer(BlockDriverState* node) {
+  return std::ranges::any_of(all(qemu().next_backend), [&](BlockBackend* backend) {
+    uint64_t own = 0, shared = 0;
+    qemu().permissions(backend, &own, &shared);
+    BdrvChild* root = qemu().root(backend);
+    return root != nullptr && root->node == node && (own & kPermissionToWrite) != 0 &&
+           qemu().device(backend) == nullptr && *qemu().backend_name(backend) == '\0';
+  });
+}
+
+bool is_mirrored(BlockBackend* backend) {
+  for (BdrvChild* at = qemu().root(backend); at != nullptr; at = qemu().filtered_child(at->node)) {
+    if (driver_of(at->node) == "mirror_top") return true;
+  }
+  return false;
+}
+
+Result<Image> image_of(BlockDriverState* node) {
+  std::array<char, PATH_MAX> backing_name{};
+  qemu().backing_name(node, backing_name.data(), backing_name.size());
+  Image image{.traits = {.name = file_of(node),
+                         .backing_name = backing_name.data(),
+                         .is_writable = (qemu().flags(node) & kWritable) != 0}};
+  if (int fd = descriptor_of(node); fd >= 0) {
+    image.file = Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
+    if (!image.file) return fail_errno("copying QEMU's descriptor of {}", image.traits.name);
+  }
+  return image;
+}
+
 }  // namespace
 
 Result<> check_exports() { return qemu().link.check(); }
@@ -167,6 +230,70 @@ std::vector<Node> nodes() {
                      .skips_flushes = (~qemu().flags(node) & (kWritable | kNoFlush)) == 0});
   }
   return found;
+}
+
+Result<std::vector<Drive>> drives(const Exports& exports) {
+  auto take_text = [&](char* text) {
+    std::unique_ptr<char, decltype(exports.g_free)> owner(text, exports.g_free);
+    return std::string(text != nullptr ? text : "");
+  };
+  std::vector<Drive> found;
+  for (BlockBackend* backend : all(qemu().next_backend)) {
+    if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
+    Drive& drive = found.emplace_back();
+    std::string device = take_text(qemu().device_name(backend));
+    drive.is_flash = device.starts_with("/machine/system.flash");
+    drive.address = take_text(exports.qdev_get_dev_path(qemu().device(backend)));
+    if (drive.address.empty()) drive.address = qemu().backend_name(backend);
+    if (drive.address.empty()) drive.address = device;
+    std::vector<BdrvChild*> chain = chain_of(backend);
+    for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
+    drive.traits.is_raw =
+        driver_of(chain[0]->node) == "raw" || storage_of(chain[0]->node) == chain[0]->node;
+    drive.traits.is_copied = is_mirrored(backend);
+    drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
+  }
+  return found;
+}
+
+bool awaits_vm() {
+  return qemu().is_in_state(qemu().number_of(qemu().run_states, "inmigrate", -1, nullptr));
+}
+
+bool has_inactive() { return std::ranges::any_of(all(qemu().next_node), is_inactive); }
+
+std::vector<std::string> transient_bitmaps() {
+  std::vector<std::string> names;
+  for (BlockDriverState* node : all(qemu().next_node)) {
+    for (BdrvDirtyBitmap* bitmap : bitmaps_of(node, /*persistent=*/false))
+      names.emplace_back(qemu().bitmap_name(bitmap));
+  }
+  return names;
+}
+
+// QEMU stores and frees an image's persistent bitmaps first. It aborts if one is in use, and does
+// not load them again if it then finds that it cannot let go of the image.
+Result<> check_can_let_go() {
+  using Error::Kind::kRefused;
+  for (BlockDriverState* node : all(qemu().next_node)) {
+    if (driver_of(node).empty())
+      return fail(kRefused, "QEMU has given up the disk {} after an error", file_of(node));
+    for (BdrvDirtyBitmap* bitmap : bitmaps_of(node, /*persistent=*/true)) {
+      if (qemu().check_bitmap(bitmap, kBitmapIsBusy, nullptr) == 0 && !has_another_writer(node))
+        continue;
+      return fail(kRefused,
+                  "an export or a job uses the dirty bitmap {} or writes its disk, so QEMU cannot "
+                  "let go of it. Let the backup end, or remove the export",
+                  qemu().bitmap_name(bitmap));
+    }
+  }
+  if (std::vector names = transient_bitmaps(); qemu().migrates_bitmaps() && !names.empty()) {
+    return fail(kRefused,
+                "QEMU was told to migrate the dirty bitmap {}, and only a persistent one moves. "
+                "Remove it, or turn the capability dirty-bitmaps off",
+                names.front());
+  }
+  return {};
 }
 
 Result<> check_readable() {
@@ -183,8 +310,8 @@ Result<> check_readable() {
 
 Result<> check_can_activate() {
   if (!check_exports()) return {};  // Then no move has let go of the disks.
+  if (!has_inactive()) return {};
   std::vector<BlockDriverState*> nodes = all(qemu().next_node);
-  if (std::ranges::none_of(nodes, is_inactive)) return {};
   for (BlockDriverState* node : nodes) {
     if (!driver_of(node).empty()) continue;
     return fail(

@@ -3,7 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "base/disk_traits.h"
+#include "os/fd.h"
+#include "vmm/qemu/exports.h"
 
 // QEMU's disks, reached by its own functions. Its monitor cannot read a disk or tell which file is
 // open, and `query-named-block-nodes` crashes at the filter of a job that has yet to be dismissed.
@@ -19,6 +21,32 @@ struct Node {
 };
 
 std::vector<Node> nodes();
+
+struct Image {
+  ImageTraits traits;  // As far as QEMU knows them.
+  Fd file;             // A copy of QEMU's descriptor, if it is a file or a device.
+};
+
+// One of the guest's, with a medium.
+struct Drive {
+  std::string address;  // On its bus, or else its name.
+  bool is_flash = false;
+  DiskTraits traits;  // Without the images.
+  std::vector<Image> images;
+};
+
+Result<std::vector<Drive>> drives(const Exports& exports);
+
+// Whether QEMU has opened the disks for a VM that has yet to come.
+bool awaits_vm();
+// Whether it has let go of any, or has yet to take one.
+bool has_inactive();
+
+// The names of the dirty bitmaps that no image stores.
+std::vector<std::string> transient_bitmaps();
+
+// Refuses disks at whose inactivation QEMU would abort or fail, or lose a bitmap that is wanted.
+Result<> check_can_let_go();
 
 // Reads from the storage of each image. It takes no lock on them, and writes nothing.
 Result<> check_readable();

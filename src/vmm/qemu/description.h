@@ -7,7 +7,8 @@
 // Finds the traits of the machine that QEMU, which is this process, has built.
 namespace pageferry::qemu {
 
-// The vCPUs' features and the machine type, which never change. It takes QEMU's big lock.
+// The vCPUs' features and settings, and the machine type, which never change. It takes QEMU's big
+// lock.
 Result<Traits> describe_machine(const Exports& qemu, Monitor& monitor);
 
 // Adds the size of each ROM, and of the other memory that devices have, as far as QEMU would refuse

@@ -1,5 +1,6 @@
 #include "vmm/qemu/disks.h"
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 
@@ -7,6 +8,7 @@
 #include "vmm/qemu/commands.h"
 #include "vmm/qemu/description.h"
 #include "vmm/qemu/hazards.h"
+#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -16,6 +18,8 @@ using Format = std::array<char, 8>;
 
 constexpr Format kInventory = {'P', 'F', 'I', 'N', 'V', 'E', 'N', 'T'};
 constexpr const char* kTraits = "traits";
+// The released adapter compares no files. It has no such thing either, and so refuses the VM.
+constexpr const char* kReplaced = "the image that was replaced while the VM had it open";
 
 // A state ends with three inventories, each as JSON and followed by this: one of traits, one of
 // sizes, and one of all else that the destination must match.
@@ -25,7 +29,7 @@ struct Trailer {
 };
 
 std::string with_trailer(const Inventory& inventory) {
-  std::string text = Json(inventory).dump();
+  std::string text = Json(inventory).dump(-1, ' ', false, Json::error_handler_t::replace);
   Trailer trailer{.inventory_bytes = text.size()};
   return text.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
 }
@@ -40,6 +44,22 @@ Inventory take_last_inventory(std::span<const char>& state) {
   std::span text = state.subspan(end - trailer.inventory_bytes, trailer.inventory_bytes);
   state = state.first(end - text.size());
   return Json::parse(text.begin(), text.end()).get<Inventory>();
+}
+
+std::string replaced_image(const Traits::Disks& disks) {
+  for (const auto& [_, disk] : disks) {
+    auto image = std::ranges::find_if(disk.images, &ImageTraits::is_replaced);
+    if (!disk.is_copied && image != disk.images.end()) return image->name;
+  }
+  return {};
+}
+
+bool has_copy_to_sample(const Traits::Disks& sources, const Traits::Disks& own) {
+  return std::ranges::any_of(own, [&](const auto& each) {
+    if (!sources.contains(each.first)) return false;
+    const ImageTraits &there = sources.at(each.first).images[0], &here = each.second.images[0];
+    return there.inode != here.inode && there.digest != 0 && here.digest == 0;
+  });
 }
 
 std::vector<block_layer::Node> list_nodes(const Exports& qemu) {
@@ -74,19 +94,35 @@ Result<> Disks::check_drivers() const {
   return {};
 }
 
-Result<Traits> Disks::describe(const Traits& lasting) { return with_roms(qemu_, lasting); }
+Result<Traits> Disks::describe(const Traits& lasting) {
+  Traits traits = PF_TRY(with_roms(qemu_, lasting));
+  // What is not found in time is compared in the pause, as all is once more.
+  Result<Traits::Disks> disks = survey_.take_in_time();
+  if (disks) {
+    traits.disks = *std::move(disks);
+  } else {
+    traits.obstacle = disks.error().message;
+  }
+  return traits;
+}
 
 Result<> Disks::prepare_to_leave() {
-  for (const block_layer::Node& node : list_nodes(qemu_)) {
-    if (node.driver.empty())
-      return fail(kRefused, "QEMU has given up the disk {} after an error", node.file);
-  }
+  leaving_ = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
+  BigLock lock(qemu_);
+  for (const std::string& name : block_layer::transient_bitmaps())
+    say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});
   return {};
 }
 
 Result<> Disks::note_present() {
   if (!managed_) present_ = PF_TRY(take_inventory(qemu_, monitor_));
-  opened_files_ = identify_files(present_);
+  if (leaving_.empty()) return {};
+  Traits::Disks at_rest = PF_TRY(survey_.take(DiskSurvey::Sampling::kNone));
+  for (auto& [address, disk] : at_rest) {
+    disk.is_at_rest = true;
+    disk.is_copied = leaving_[address].is_copied;  // A manager has ended its mirrors by now.
+  }
+  leaving_ = std::move(at_rest);
   return {};
 }
 
@@ -99,8 +135,10 @@ Disks::Demands Disks::demands(const Traits& lasting) {
   for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
   bool has_changed = !needs.empty();
   needs.insert(ram_.inventory().begin(), ram_.inventory().end());
+  if (std::string name = replaced_image(leaving_); !name.empty()) needs[kReplaced] = name;
   // The agents compare these first, but not if one is older, or has outlived this QEMU.
-  std::string bytes = with_trailer({{kTraits, Traits{.cpu = lasting.cpu}.text()}});
+  Traits traits{.cpu = lasting.cpu, .cpu_settings = lasting.cpu_settings, .disks = leaving_};
+  std::string bytes = with_trailer({{kTraits, traits.text(SIZE_MAX)}});
   // A commit makes a base as large as its overlay.
   bool tells_sizes = !managed_ && monitor_.has_seen_a_job_or_an_unplug();
   bytes += with_trailer(tells_sizes ? sizes_in(present_) : Inventory());
@@ -109,21 +147,20 @@ Disks::Demands Disks::demands(const Traits& lasting) {
 
 Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
                                                    const Traits& lasting) {
-  if (Inventory replaced = changes(opened_files_, identify_files(present_)); !replaced.empty()) {
-    return fail("{} was removed or replaced after this QEMU had opened it. Move the VM again",
-                replaced.begin()->first);
-  }
   Inventory needs = take_last_inventory(state);
+  needs.erase(kReplaced);
   Inventory own = present_;
   own.insert(ram_.inventory().begin(), ram_.inventory().end());
   PF_TRY(check_same(needs, own));
   PF_TRY(check_same(take_last_inventory(state), own));
-  PF_TRY(check_can_run(Traits::parse(take_last_inventory(state)[kTraits]), lasting));
+  Traits sources = Traits::parse(take_last_inventory(state)[kTraits]), traits = lasting;
+  traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
+  if (has_copy_to_sample(sources.disks, traits.disks))
+    traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kAll));
+  PF_TRY(check_can_run(sources, traits));
   for (const auto& [thing, _] : needs) {
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
   }
-  BigLock lock(qemu_);
-  PF_TRY(block_layer::check_readable());
   return state;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/traits.h"
+#include "vmm/qemu/disk_survey.h"
 #include "vmm/qemu/inventory.h"
 #include "vmm/qemu/ram.h"
 
@@ -25,7 +26,7 @@ class Disks {
 
   // Refuses disks that QEMU cannot let go of now. Call it while the guest still runs.
   Result<> prepare_to_leave();
-  // Notes what a source has once its guest has stopped, or a destination as it begins to wait.
+  // Notes what a source has once it has been saved, or a destination as it begins to wait.
   Result<> note_present();
 
   struct Demands {
@@ -47,8 +48,9 @@ class Disks {
   // with. So it has to match what has changed since, here or on an earlier host.
   Inventory started_with_;
   Inventory present_;
-  Inventory opened_files_;  // At a destination, as it began to wait.
   std::set<std::string> changed_earlier_;
+  DiskSurvey survey_{qemu_};
+  Traits::Disks leaving_;
 };
 
 }  // namespace pageferry::qemu

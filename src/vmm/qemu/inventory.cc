@@ -1,7 +1,5 @@
 #include "vmm/qemu/inventory.h"
 
-#include <sys/stat.h>
-
 #include "vmm/qemu/inspection.h"
 
 namespace pageferry::qemu {
@@ -22,12 +20,6 @@ std::string files_of(const Json& image) {
   std::string file = file_of(image);
   if (!image.contains("backing-image")) return file;
   return fmt::format("{}{}{}", file, kOver, files_of(image["backing-image"]));
-}
-
-Inventory disks_in(const Inventory& inventory) {
-  Inventory disks = inventory;
-  std::erase_if(disks, [](const auto& each) { return !each.first.starts_with(kDisk); });
-  return disks;
 }
 
 // QEMU's stream names a device by this, so it would load two disks that have changed places. Empty
@@ -115,20 +107,6 @@ Inventory sizes_in(const Inventory& inventory) {
   Inventory sizes = inventory;
   std::erase_if(sizes, [](const auto& each) { return !each.first.starts_with(kSize); });
   return sizes;
-}
-
-Inventory identify_files(const Inventory& inventory) {
-  Inventory files;
-  for (const auto& [_, chain] : disks_in(inventory)) {
-    for (size_t start = 0, end = 0; end != std::string::npos; start = end + kOver.size()) {
-      end = chain.find(kOver, start);
-      std::string name = chain.substr(start, end - start);
-      if (struct stat file{}; ::stat(name.c_str(), &file) == 0 && S_ISREG(file.st_mode)) {
-        files[name] = fmt::format("{}:{}", file.st_dev, file.st_ino);
-      }
-    }
-  }
-  return files;
 }
 
 Result<> check_same(const Inventory& sources, const Inventory& own) {

@@ -35,9 +35,6 @@ Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts
 
 Inventory sizes_in(const Inventory& inventory);
 
-// Which regular file each name in the disks' chains stands for on this host, now.
-Inventory identify_files(const Inventory& inventory);
-
 // Fails, naming the first difference, unless this destination has all as the source has it.
 Result<> check_same(const Inventory& sources, const Inventory& own);
 

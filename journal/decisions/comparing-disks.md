@@ -1,0 +1,29 @@
+# How two hosts tell that they have the same disk
+
+**The problem.** A guest was moved [onto another file of the same name](../bugs/qemu/moved-onto-a-replaced-base.md), and [onto an old base](../bugs/qemu/waiting-destination-served-an-old-base.md). But sound set-ups differ too: hosts mount storage in other places, keep their own copies of a base, or have libvirt copy a disk along.
+
+| option | why not |
+| --- | --- |
+| Names | They are equal in the first bug, and differ under `--xml` |
+| Device and inode | Each host gives a network file system its own device number. A copy has another inode |
+| A hash of each image | It takes minutes |
+| Samples of what the guest would read | QEMU's big lock would be held for the reads, and an inactive qcow2's tables are out of date |
+| A mark on each file | A base is often read-only, and a copy may keep the mark after it has been changed |
+
+**What we chose.** Each adapter takes QEMU's own descriptor of each image. It tells the inode, length and time of change, whether the name still stands for that file, and a hash of 32 samples of 64 KiB. [One function](../../src/base/disk_traits.cc) judges these, in the agent before precopy and in the adapter as it loads.
+
+1. The chains have the same depth, and no header has come to name another base. The disk has the same size, or a larger one if it is raw.
+2. The same inode is the same file. For one that is only read, the length and time have to agree too.
+3. If the source's file was replaced, nothing else will do, but a copy that has kept its length, time and samples.
+4. Otherwise a copy needs the same length and samples. One of a writable image must not be older than the last write, which can be known only in the pause.
+
+A disk that libvirt copies along is held only to its size and to rule 3, since Nova makes the bases of swap and ephemeral disks anew on each host. Flash is left out, since its contents travel with the devices' state.
+
+The description is made on a thread of its own. A `cont` that waits at the gate holds QEMU's big lock, and the thread that describes is the one that would open the gate. After 0.8 s it goes without the disks, and the check in the pause decides.
+
+**What it cannot see.**
+- Two copies of a base that have one length, and differ only between the samples.
+- Another volume of the same size behind a block device or a network protocol, unless the source's name or a header has changed.
+- Writable files on two file systems that happen to have one inode number.
+
+No network file system was tried. The unit tests stand in for other inodes and for cached attributes.

@@ -1,0 +1,112 @@
+#include "base/disk_traits.h"
+
+#include <fmt/ranges.h>
+
+#include <iomanip>
+#include <ranges>
+#include <sstream>
+
+namespace pageferry {
+namespace {
+
+using Error::Kind::kRefused;
+
+void disk_fields(auto& disk, auto io) {
+  io(disk.bytes, disk.is_raw, disk.is_copied, disk.is_at_rest);
+}
+
+void image_fields(auto& image, auto io) {
+  io(std::quoted(image.name), std::quoted(image.backing_name), image.is_writable, image.is_replaced,
+     image.inode, image.file_bytes, image.modified_ns, image.digest);
+}
+
+std::string chain_of(const DiskTraits& disk) {
+  return fmt::format("{}",
+                     fmt::join(disk.images | std::views::transform(&ImageTraits::name), " over "));
+}
+
+// Or a copy that has kept its time, as one by `cp -p` does.
+bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
+  if (here.inode == 0) return false;
+  if (here.is_writable && here.inode == there.inode) return true;
+  if (here.file_bytes != there.file_bytes || here.modified_ns != there.modified_ns) return false;
+  if (here.is_writable) return !here.is_replaced;
+  return here.inode == there.inode || (here.digest != 0 && here.digest == there.digest);
+}
+
+bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
+  if (here.inode == 0 || there.inode == 0) return true;
+  if (here.is_writable && there.modified_ns < here.modified_ns) return false;
+  return here.file_bytes == there.file_bytes &&
+         (here.digest == there.digest || here.digest == 0 || there.digest == 0);
+}
+
+bool has_same_chain(const DiskTraits& source, const DiskTraits& destination) {
+  if (source.images.size() != destination.images.size()) return false;
+  for (size_t level = 1; level < source.images.size(); ++level) {
+    const ImageTraits &here = source.images[level - 1], &there = destination.images[level - 1];
+    // An image has one header, so one of the two has read it before it was changed.
+    if ((here.name == there.name || is_same_file(here, there)) &&
+        here.backing_name != there.backing_name &&
+        !is_same_file(source.images[level], destination.images[level]))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<DiskTraits> DiskTraits::parse(const std::string& text) {
+  std::istringstream words(text);
+  auto read = [&](auto&&... field) { (words >> ... >> field); };
+  DiskTraits disk;
+  disk_fields(disk, read);
+  do {
+    image_fields(disk.images.emplace_back(), read);
+  } while (words.good());
+  return words ? std::optional(disk) : std::nullopt;
+}
+
+std::string DiskTraits::text() const {
+  std::ostringstream words;
+  auto write = [&](const auto&... field) { ((words << ' ' << field), ...); };
+  disk_fields(*this, write);
+  for (const ImageTraits& image : images) image_fields(image, write);
+  return words.str().substr(1);
+}
+
+Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination) {
+  if (!source.is_copied && !has_same_chain(source, destination)) {
+    return fail(kRefused,
+                "a disk is {} at the source, and {} at the destination. Start the destination "
+                "anew, with the VM's present images",
+                chain_of(source), chain_of(destination));
+  }
+  bool may_be_larger = source.is_raw || source.is_copied;
+  if (may_be_larger ? destination.bytes < source.bytes : destination.bytes != source.bytes) {
+    return fail(kRefused,
+                "the size of the disk {} is {} at the source, and {} at the destination. Start the "
+                "destination anew, with the VM's present images",
+                source.images[0].name, source.bytes, destination.bytes);
+  }
+  size_t levels = std::min(source.images.size(), destination.images.size());
+  for (size_t level = source.is_copied ? 1 : 0; level < levels; ++level) {
+    const ImageTraits &here = source.images[level], &there = destination.images[level];
+    if (is_same_file(here, there)) continue;
+    if (here.is_replaced) {
+      return fail(kRefused,
+                  "an image was replaced after the VM had opened it, and the destination has "
+                  "another: {}. Put the old file back, or stream, copy or eject the disk",
+                  here.name);
+    }
+    bool may_change = here.is_writable && !source.is_at_rest;
+    if (source.is_copied || may_change || may_be_copy(here, there)) continue;
+    return fail(kRefused,
+                "an image at the destination is neither the VM's file nor an exact copy: {}. Give "
+                "it the source's {}",
+                there.name, here.name);
+  }
+  return {};
+}
+
+}  // namespace pageferry

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace pageferry {
+
+// One image that a VMM has open. It has no device number, since each host gives a network file
+// system its own. See journal/decisions/comparing-disks.md.
+struct ImageTraits {
+  std::string name;
+  std::string backing_name;  // As its header had it when the VMM read that.
+  bool is_writable = false;
+  bool is_replaced = false;  // Its name has come to stand for another file.
+  // These are 0 unless it is a regular file.
+  uint64_t inode = 0;
+  uint64_t file_bytes = 0;
+  int64_t modified_ns = 0;
+  uint64_t digest = 0;  // Of samples of its bytes. It is also 0 if they have not been read.
+
+  bool operator==(const ImageTraits&) const = default;
+};
+
+// What is behind one of a guest's disks.
+struct DiskTraits {
+  static std::optional<DiskTraits> parse(const std::string& text);
+  std::string text() const;
+
+  uint64_t bytes = 0;
+  bool is_raw = false;              // So it is as large as its storage happens to be.
+  bool is_copied = false;           // To the destination, along with the move.
+  bool is_at_rest = false;          // The VMM has written all that it will.
+  std::vector<ImageTraits> images;  // The top one first. There is at least that.
+
+  bool operator==(const DiskTraits&) const = default;
+};
+
+// Fails if the guest would read other data at the destination, as far as these tell.
+Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination);
+
+}  // namespace pageferry

@@ -1,0 +1,76 @@
+#include "base/disk_traits.h"
+
+#include <gtest/gtest.h>
+
+#include "base/traits.h"
+
+namespace pageferry {
+namespace {
+
+DiskTraits overlay_on_a_base() {
+  ImageTraits top{.name = "/top",
+                  .backing_name = "base",
+                  .is_writable = true,
+                  .inode = 1,
+                  .file_bytes = 64,
+                  .modified_ns = 20};
+  ImageTraits base{.name = "/base", .inode = 2, .file_bytes = 512, .modified_ns = 10, .digest = 7};
+  return {.bytes = 1024, .is_at_rest = true, .images = {top, base}};
+}
+
+struct SameDisk : testing::Test {
+  bool fits() const { return check_same_disk(source, destination).has_value(); }
+
+  DiskTraits source = overlay_on_a_base(), destination = source;
+};
+
+TEST_F(SameDisk, SurvivesItsTextWhateverItsNames) {
+  source.images[0].name = R"(/a "b" =\ c)";
+  Traits traits{.obstacle = "a=b", .cpu_settings = {{"level", "13"}}, .disks = {{"00:02", source}}};
+  EXPECT_EQ(Traits::parse(traits.text()), traits);
+  for (const char* text : {"", "1024 0 0 0", "1024 0 0 0 \"/top\"", "words"})
+    EXPECT_FALSE(DiskTraits::parse(text)) << text;
+}
+
+TEST_F(SameDisk, MayHaveOtherInodesOnEachHost) {
+  for (ImageTraits& image : destination.images) image.inode += 100;
+  EXPECT_TRUE(fits());
+  ++source.images[0].modified_ns;
+  EXPECT_FALSE(fits());
+  source.is_at_rest = false;
+  EXPECT_TRUE(fits());
+}
+
+TEST_F(SameDisk, MayLookOlderThroughAHostsCache) {
+  for (ImageTraits& image : destination.images) --image.modified_ns;
+  --destination.images[0].file_bytes;
+  EXPECT_TRUE(fits());
+}
+
+TEST_F(SameDisk, MayBeLargerOnlyIfItIsRaw) {
+  ++destination.bytes;
+  EXPECT_FALSE(fits());
+  source.is_raw = true;
+  EXPECT_TRUE(fits());
+  destination.bytes -= 2;
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(SameDisk, HasTheBaseThatItsHeaderNowNamesThoughThatIsNoFile) {
+  source.images[1] = {.name = "/dev/new"};
+  destination.images[1] = {.name = "/dev/old"};
+  EXPECT_TRUE(fits());
+  source.images[0].backing_name = "/dev/new";
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(SameDisk, HasNoReplacedBaseThoughTheSamplesAgree) {
+  ++destination.images[1].inode;
+  ++destination.images[1].modified_ns;
+  EXPECT_TRUE(fits());
+  source.images[1].is_replaced = true;
+  EXPECT_FALSE(fits());
+}
+
+}  // namespace
+}  // namespace pageferry

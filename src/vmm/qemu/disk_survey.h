@@ -1,0 +1,43 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <tuple>
+
+#include "base/synchronized.h"
+#include "base/traits.h"
+#include "vmm/qemu/block_layer.h"
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu {
+
+// Finds out which files QEMU really has open behind the guest's disks, and whether it could let go
+// of them. It must never be destroyed.
+class DiskSurvey {
+ public:
+  explicit DiskSurvey(const Exports& qemu) : qemu_(qemu) {}
+
+  // Of which images it reads samples, unless it has since they last changed.
+  enum class Sampling { kNone, kReadOnly, kAll };
+
+  // Fails with why the VM cannot leave or, in a QEMU that waits for one, why it cannot come.
+  // It takes the big lock, but does not hold it while it looks at files.
+  Result<Traits::Disks> take(Sampling sampling);
+  // For one thread, which must not wait for the big lock or for storage. It finds no disks if
+  // either takes long.
+  Result<Traits::Disks> take_in_time();
+
+ private:
+  // A device, an inode, a size and a time of change.
+  using Version = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
+
+  // Fills in what the file system knows. Returns whether the image's name still stands for it.
+  Result<bool> identify(block_layer::Image& image, Sampling sampling);
+
+  const Exports& qemu_;
+  Synchronized<std::map<std::string, std::pair<Version, uint64_t>>>
+      digests_;  // By the images' names.
+  std::future<Result<Traits::Disks>> under_way_;
+};
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,110 @@
+"""`virsh migrate` takes a domain only to its own images, and only if QEMU can let go of them."""
+
+import json
+import re
+import shutil
+import signal
+
+import pytest
+from libvirt import Cloud, LoadedDomain, Move
+from libvirt.domain import Domain
+from libvirt.host import QEMU_UID
+from qemu import versions
+from rig import wait_until
+from test_libvirt import held_at_the_offer, moved
+from test_qemu_images import REPLACED, run
+from test_qemu_storage import StoragePath
+
+pytestmark = pytest.mark.heavy
+
+
+@pytest.fixture(params=["libvirt9", "libvirt11"])
+def cloud(request, rig):
+    if request.param == "libvirt9":
+        return Cloud(rig)
+    try:
+        return Cloud(rig, packages=versions.newer_libvirt(rig.programs))
+    except versions.NoSuchQemu as error:
+        pytest.skip(str(error))
+
+
+def create(file, *options):
+    run("qemu-img", "create", "-f", "qcow2", *options, file, "32M")
+    shutil.chown(file, QEMU_UID)
+    return file
+
+
+def on_a_base(cloud):
+    """Returns a domain whose guest has yet to run, and its base."""
+    domain, base = Domain(cloud, memory="small"), create(cloud.storage / "base")
+    create(domain.disk, "-b", base, "-F", "qcow2")
+    cloud.members[0].virsh("create", "--paused", domain.xml())
+    return domain, base
+
+
+def execute(host, command, arguments={}):
+    request = json.dumps({"execute": command, "arguments": arguments})
+    return json.loads(host.virsh("qemu-monitor-command", "db1", request))["return"]
+
+
+def test_a_domain_whose_base_was_replaced_moves_only_with_a_copy_of_its_disk(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain, base = on_a_base(cloud)
+    alpha.allow_cleartext_fallback()
+    run("qemu-io", "-c", "write 0 64k", new := create(cloud.storage / "new"))
+    new.replace(base)
+    assert REPLACED in Move(domain, alpha, beta).fail()
+
+    thin = create(cloud.storage / "thin", "-b", base, "-F", "qcow2")
+    xml = domain.changed_xml({domain.disk: thin})
+    assert REPLACED in Move(domain, alpha, beta, "--copy-storage-inc", "--xml", xml).fail()
+
+    xml = domain.changed_xml({domain.disk: create(cloud.storage / "whole")})
+    xml.write_text(re.sub("(?s)<backingStore .*</backingStore>", "", xml.read_text()))
+    moved(domain, alpha, beta, "--copy-storage-all", "--xml", xml).by_pageferry()
+
+
+def test_it_moves_to_other_paths_of_its_disk_and_to_a_copy_of_its_base(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain, base = on_a_base(cloud)
+    (link := cloud.storage / "link").symlink_to(domain.disk)
+    xml = domain.changed_xml({domain.disk: link, base: shutil.copy(base, f"{base}.copy")})
+    moved(domain, alpha, beta, "--xml", xml).by_pageferry()
+
+
+def test_it_stays_during_a_backup_and_moves_before_a_stream_is_dismissed(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain, base = on_a_base(cloud)
+    alpha.allow_cleartext_fallback()
+    node = execute(alpha, "query-block")[0]["inserted"]["node-name"]
+    bitmap = {"node": node, "name": "since-monday", "persistent": True, "disabled": True}
+    execute(alpha, "block-dirty-bitmap-add", bitmap)
+    address = {"type": "unix", "data": {"path": "backup", "abstract": True}}
+    execute(alpha, "nbd-server-start", {"addr": address})
+    execute(alpha, "nbd-server-add", {"device": node, "bitmap": "since-monday"})
+    assert "uses the dirty bitmap since-monday" in Move(domain, alpha, beta).fail()
+    execute(alpha, "nbd-server-stop")
+
+    job = {"device": node, "job-id": "pull", "base": str(base), "auto-dismiss": False}
+    execute(alpha, "block-stream", job)
+    wait_until(lambda: execute(alpha, "query-jobs")[0]["status"] == "concluded", "the job to end")
+    moved(domain, alpha, beta).by_pageferry()
+
+
+def test_it_keeps_its_disk_although_the_destinations_connection_was_reset(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = LoadedDomain(cloud, memory="small")
+    here, there = (StoragePath(cloud.rig, domain.disk, cloud.storage / name) for name in "ab")
+    source = f"<source protocol='nbd'><host transport='unix' socket='{here.socket}'/></source>"
+    text = re.sub("<source file=.*</source>", source, domain.template.read_text())
+    domain.template = cloud.storage / "template.xml"
+    domain.template.write_text(text.replace("<disk type='file'", "<disk type='network'"))
+    domain.boot(alpha)
+    xml = domain.changed_xml({here.socket: there.socket})
+    move = held_at_the_offer(domain, alpha, beta, "--xml", xml)
+    there.reset()
+    beta.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    move.by_pageferry()
+    reads = domain.audit()["disk_reads"]
+    wait_until(lambda: domain.audit()["disk_reads"] > reads + 200, "reads of the disk")

@@ -1,0 +1,199 @@
+"""A host loses its way to the storage, or a backup has a hold on a disk. The VM moves unharmed, or
+stays and is told why."""
+
+import os
+import subprocess
+
+import pytest
+from counting import Counting
+from rig import RigError, wait_until
+from rig.process import Process
+from rig.units import MiB
+from test_qemu_disks import drive, finish, holds_the_write, image, in_precopy, move, write
+from test_qemu_machines import assert_moves, assert_stays, pair
+from test_qemu_settings import held_before_the_handover
+
+pytestmark = pytest.mark.heavy
+
+UNREADABLE = "QEMU cannot read the disk"
+BITMAP = {"node": "disk", "name": "since-monday"}
+
+
+class StoragePath:
+    """One host's connection to a volume on a storage server, as with iSCSI or Ceph."""
+
+    def __init__(self, rig, file, socket):
+        os.truncate(file, 64 * MiB)  # NBD cannot grow a file.
+        self._rig, self._file, self.socket = rig, file, socket
+        self.url = f"nbd+unix:///?socket={socket}"
+        self.mend()
+
+    def cut(self):
+        self._server.kill()
+        self._server.wait()
+        self.socket.unlink()
+
+    def mend(self, *faults):
+        """`faults` are options of QEMU's blkdebug."""
+        options = "driver=blkdebug", f"image.filename={self._file}", "image.locking=off", *faults
+        volume = ",".join(["driver=raw", *(f"file.{option}" for option in options)])
+        ready = self.socket.with_suffix(".pid")
+        ready.unlink(missing_ok=True)
+        command = ["qemu-nbd", "--shared", 4, "--persistent", "-k", self.socket]
+        command += ["--pid-file", ready, "--image-opts", volume]
+        self._server = self._rig.adopt(Process(command, self._rig.directory / "storage.log"))
+        wait_until(ready.exists, "the storage")
+        self.socket.chmod(0o666)
+
+    def reset(self, *faults):
+        self.cut()
+        self.mend(*faults)
+
+
+@pytest.fixture
+def on_storage(rig, a, b, qemu):
+    """Both QEMUs, each with its `path`. A second disk is activated after the one on that."""
+    file = image(rig)
+    second = "-drive", f"file={image(rig, name='second')},if=virtio,id=second"
+    vms = []
+    for host in (a, b):
+        path = StoragePath(rig, file, host.directory / "storage")
+        vms.append(Counting(rig, host, qemu, *drive(path.url), *second, incoming=host is b))
+        vms[-1].path = path
+    vms[0].await_counting()
+    write(vms[0])
+    return vms
+
+
+def assert_has_its_disks(vm):
+    vm.await_counting()
+    assert holds_the_write(vm)
+    write(vm, "1G")
+    assert vm.human('qemu-io second "write 0 64k"') == ""
+    assert holds_the_write(vm, "1G")
+
+
+def test_a_vm_moves_although_the_destinations_connection_was_reset(a, b, on_storage):
+    _, arriving = on_storage
+    in_precopy(a, b)
+    arriving.path.reset()
+    a.switch_over("db1")
+    assert finish(a, b) == "completed"
+    assert_has_its_disks(arriving)
+
+
+def test_it_stays_if_the_destination_loses_its_storage_in_precopy(a, b, on_storage):
+    leaving, arriving = on_storage
+    in_precopy(a, b)
+    arriving.path.cut()
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and UNREADABLE in arriving.log.read_text()
+    assert_has_its_disks(leaving)
+
+
+def test_it_is_not_even_paused_if_that_was_before_the_move(a, b, on_storage):
+    leaving, arriving = on_storage
+    arriving.path.cut()
+    # The lab's dry run is over sooner than QEMU gives up on its storage.
+    wait_until(lambda: not a.dry_run("db1", b).fits, "a dry run to tell")
+    assert_stays(a, b, leaving, UNREADABLE)
+    arriving.path.mend()
+    wait_until(lambda: a.dry_run("db1", b).fits, "QEMU to connect again")
+    assert move(a, b) == "completed"
+    assert_has_its_disks(arriving)
+
+
+def test_it_runs_on_after_a_cancel_although_the_sources_connection_was_reset(a, b, on_storage):
+    leaving, _ = on_storage
+    with held_before_the_handover(a, b):
+        leaving.path.reset()
+        a.cancel("db1")
+    assert_has_its_disks(leaving)
+
+
+def test_after_a_cancel_it_waits_for_the_sources_storage(a, b, on_storage):
+    leaving, _ = on_storage
+    with held_before_the_handover(a, b):
+        leaving.path.cut()
+        a.cancel("db1")
+        wait_until(lambda: UNREADABLE in leaving.log.read_text(), "QEMU to try its storage")
+        assert leaving.status() != "running"
+        leaving.path.mend()
+    assert_has_its_disks(leaving)
+
+
+def test_it_arrives_stopped_and_whole_if_the_storage_goes_after_the_load(a, b, on_storage):
+    _, arriving = on_storage
+    with held_before_the_handover(a, b):
+        arriving.path.cut()
+    wait_until(lambda: "the VM arrives stopped" in arriving.log.read_text(), "QEMU to give up")
+    with pytest.raises(RigError, match=UNREADABLE):
+        arriving.monitor.execute("cont")
+    arriving.path.mend()
+
+    def runs_on_cont():
+        arriving.human("cont")
+        return arriving.status() == "running"
+
+    wait_until(runs_on_cont, "QEMU to connect again")
+    assert_has_its_disks(arriving)
+
+
+def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):
+    base = image(rig, name="base")
+    subprocess.run(["qemu-io", "-c", "write -P 0x5A 0 64k", base], check=True, capture_output=True)
+    options = drive(image(rig, "-b", base, "-F", "qcow2"))
+    execute = Counting(rig, a, qemu, *options).monitor.execute
+    execute("block-stream", {"device": "disk", "job-id": "pull", "auto-dismiss": False})
+    wait_until(lambda: execute("query-jobs")[0]["status"] == "concluded", "the job to end")
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    assert_moves(a, b, arriving)
+    assert holds_the_write(arriving)
+
+
+def bitmaps(vm):
+    (disk,) = vm.monitor.execute("query-block")
+    return {each["name"]: each["count"] for each in disk["inserted"].get("dirty-bitmaps", [])}
+
+
+@pytest.mark.parametrize(
+    "export", [{"bitmap": BITMAP["name"]}, {"writable": True}], ids=["bitmap", "writable"]
+)
+def test_it_stays_while_an_export_holds_a_persistent_bitmap(rig, a, b, qemu, export):
+    options = [*drive(image(rig)), "-global", "virtio-blk-device.share-rw=on"]
+    leaving, arriving = pair(rig, a, b, qemu, options, options)
+    execute = leaving.monitor.execute
+    execute("block-dirty-bitmap-add", BITMAP | {"persistent": True})
+    write(leaving)
+    execute("block-dirty-bitmap-disable", BITMAP)
+
+    def begin_backup():
+        address = {"type": "unix", "data": {"path": f"{rig.directory}/backup"}}
+        execute("nbd-server-start", {"addr": address})
+        execute("nbd-server-add", {"device": "disk", **export})
+
+    why = "an export or a job uses the dirty bitmap since-monday"
+    begin_backup()
+    assert_stays(a, b, leaving, why)
+    execute("nbd-server-stop")
+
+    in_precopy(a, b)
+    begin_backup()
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and why in leaving.log.read_text()
+    execute("nbd-server-stop")
+
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    assert_moves(a, b, arriving)
+    assert bitmaps(arriving) == {"since-monday": 65536}
+
+
+def test_it_stays_with_a_bitmap_that_is_to_be_migrated_and_cannot_be(rig, a, b, qemu):
+    options = drive(image(rig))
+    leaving, arriving = pair(rig, a, b, qemu, options, options)
+    leaving.monitor.execute("block-dirty-bitmap-add", BITMAP)
+    assert leaving.human("migrate_set_capability dirty-bitmaps on") == ""
+    assert_stays(a, b, leaving, "told to migrate the dirty bitmap since-monday")
+    assert leaving.human("migrate_set_capability dirty-bitmaps off") == ""
+    assert_moves(a, b, arriving)
+    assert "since-monday is not persistent, and does not move" in leaving.log.read_text()
