@@ -8,20 +8,61 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 [the known issues](../docs/known-issues.md) say what a user can do about them.
 
 <!-- ./dev journal writes from here -->
+- [A deadline is found to be at risk too late for a busy VM](bugs/fleet/deadline-is-seen-too-late.md): open.
+- [A deadline waits for a VM's back-off](bugs/fleet/deadline-waits-for-a-back-off.md): open.
+- [A drain waits for a link that a dead host's moves hold](bugs/fleet/drain-waits-for-a-link-that-never-frees.md): open.
+- [A planner overwrites the only evidence of a lost change](bugs/fleet/evidence-of-a-lost-change-is-overwritten.md): open.
+- [A stopped cell does not go on when its witnesses' disks are mended](bugs/fleet/mended-disk-does-not-start-the-cell.md): open.
+- [An old disk opens an abandoned move again, which blocks a drain and a reboot](bugs/fleet/old-disk-opens-an-abandoned-move.md): open.
+- [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): open.
+- [A move that fails in the blackout leaves the domain defined at the destination](bugs/libvirt/definition-left-at-the-destination.md): open.
+- [Preallocated memory on small pages arrives thin](bugs/libvirt/preallocated-memory-arrives-thin.md): open.
+- [A restart of the agent forgets an accepted `postcopy` of a domain](bugs/libvirt/restart-forgets-an-order-of-postcopy.md): open.
+- [A launch that has failed bars a boot, with a false reason](bugs/ownership/failed-launch-bars-a-boot.md): open.
+- [A source's VMM that is killed at the fence, after its save, loses the VM](bugs/ownership/killed-at-the-fence-after-the-save.md): open.
+- [The checksum that an e1000e fills in does not arrive](bugs/qemu/e1000e-checksums-not-logged.md): open.
+- [A read error within QEMU's activation of a qcow2 costs the running VM](bugs/qemu/error-in-the-activation-drops-a-qcow2.md): open.
+- [A dry run promises a move that the waiting VMM refuses](bugs/reporting/dry-run-does-not-ask-the-waiting-vmm.md): open.
+- [An ended move says for ever that it waits for the disk](bugs/reporting/ended-move-waited-for-the-disk.md): open.
+- [`pageferry_migrations_total` counts a move twice, or never](bugs/reporting/move-counts-twice-or-never.md): open.
+- [One move has several blackouts](bugs/reporting/one-move-has-several-blackouts.md): open.
+- [A VM that is shut down just before its move is called lost](bugs/reporting/power-off-before-a-move-was-called-lost.md): open.
+- [A guest that powers off in postcopy is called lost](bugs/reporting/power-off-in-postcopy-is-called-lost.md): open.
+- [An agent that starts without a move's record forgets its ending](bugs/reporting/start-without-a-record-forgets-an-ending.md): open.
+- [`status VM` is refused once a VM that stayed has exited](bugs/reporting/status-of-a-name-is-refused.md): open.
+- [The time left jumps after a restart of the agent](bugs/reporting/time-left-jumps-after-a-restart.md): open.
+- [A VMM keeps a shutdown from cancelling another VM's move](bugs/security/borrowed-id-holds-a-shutdown.md): open.
+- [One QEMU's command line makes the planner hang up on its host](bugs/security/command-line-silences-a-host.md): open.
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): open.
+- [Offers of huge VMs keep another move's cut lanes out](bugs/security/huge-offers-keep-lanes-out.md): open.
+- [Long texts in facts break `list`, the shutdown and the record of attempts](bugs/security/long-texts-in-facts.md): open.
+- [Malformed facts, repeated, block the agent's API](bugs/security/malformed-facts-block-the-api.md): open.
+- [A QEMU whose domain has an odd name speaks for any UUID](bugs/security/qemu-speaks-for-any-uuid.md): open.
+- [`pageferry_attach()` just after `pageferry_detach()` is refused at times](bugs/service/attach-just-after-a-detach-is-refused.md): open.
+- [A throttle's `lift` is called while the VM is paused](bugs/service/throttle-is-lifted-in-the-pause.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
+- [Two commands by the monitor at the end of a paused move lose the domain](bugs/libvirt/capabilities-by-the-monitor-lose-a-paused-domain.md): partly fixed.
+- [libvirt gives a shared image back to root if it has not ended the source itself](bugs/libvirt/shared-image-given-back-to-root.md): partly fixed.
+- [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
+- [A stale copy passes the fence when the VM saves the same state again](bugs/ownership/equal-state-passes-the-fence.md): partly fixed.
+- [The fence locks out a VMM that locks its whole image](bugs/ownership/fence-locks-out-its-vmm.md): partly fixed.
+- [A destination that never ran marks one disk, and the only copy is refused](bugs/ownership/half-a-mark.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
+- [A boot that the fence refuses has already written the running VM's disk](bugs/ownership/refused-boot-writes-the-disk.md): partly fixed.
 - [A supervisor restarts the source's VMM after the handover, and the VM runs twice](bugs/ownership/restart-after-the-handover.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
+- [A QEMU whose guest stands still has no fence](bugs/ownership/stopped-qemu-has-no-fence.md): partly fixed.
+- [A lock that the storage has dropped is never taken again](bugs/ownership/storage-drops-the-lock.md): partly fixed.
 - [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): partly fixed.
-- [A destination with a poorer CPU crashed the guest](bugs/qemu/poorer-cpu-crashed-the-guest.md): partly fixed.
+- [The vCPUs' vendor, address bits and enlightenments were not compared](bugs/qemu/cpu-settings-were-not-compared.md): partly fixed.
+- [After one read error, a second `cont` ran the guest without its disks](bugs/qemu/second-cont-ran-without-disks.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (86), [libvirt](bugs/libvirt/README.md) (41), [ownership](bugs/ownership/README.md) (77), [qemu](bugs/qemu/README.md) (41), [reporting](bugs/reporting/README.md) (35), [security](bugs/security/README.md) (20), [service](bugs/service/README.md) (32), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (40).
+All bugs, by area: [fleet](bugs/fleet/README.md) (93), [libvirt](bugs/libvirt/README.md) (53), [ownership](bugs/ownership/README.md) (97), [qemu](bugs/qemu/README.md) (62), [reporting](bugs/reporting/README.md) (49), [security](bugs/security/README.md) (27), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
 <!-- to here -->
 
 ## The rest

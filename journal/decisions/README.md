@@ -41,6 +41,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
+- [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
 - [pure-ownership](pure-ownership.md): who may run a VM is decided by pure functions on evidence, which the simulator runs.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
@@ -64,6 +65,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [qemu-adapter](qemu-adapter.md): a preloaded library moves an unmodified QEMU. *Partly replaced.*
 - [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it.
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
+- [stop-before-the-save](stop-before-the-save.md): the adapter stops the guest before QEMU's migration begins.
+- [comparing-disks](comparing-disks.md): how two hosts tell that they have the same disk.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
 - [blackout-steps](blackout-steps.md): how the blackout is split into the steps that it waited for, and how passes keep their reasons.
 - [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.

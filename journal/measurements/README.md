@@ -16,6 +16,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [roofline](roofline.md): cycles a byte for each stage, beside the machine's limits and QEMU's multifd.
 - [storms-under-qemu](storms-under-qemu.md): storms of faults on real KVM vCPUs, beside QEMU's own postcopy.
 - [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
+- [earlier-figures](earlier-figures.md): the first runs with a dirty log, three sources, and the aims that 85b3b1e missed.
 - [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
 - [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.
 - [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.

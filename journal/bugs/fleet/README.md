@@ -4,6 +4,13 @@
 
 | bug | state |
 | --- | --- |
+| [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | open |
+| [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | open |
+| [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | open |
+| [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | open |
+| [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | open |
+| [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | open |
+| [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | open |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
 | [`rollout abort` hid the loss that had paused the rollout](abort-hides-a-loss.md) | fixed |

@@ -4,6 +4,11 @@
 
 | bug | state |
 | --- | --- |
+| [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | open |
+| [Preallocated memory on small pages arrives thin](preallocated-memory-arrives-thin.md) | open |
+| [A restart of the agent forgets an accepted `postcopy` of a domain](restart-forgets-an-order-of-postcopy.md) | open |
+| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | partly fixed |
+| [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
 | [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
@@ -12,11 +17,13 @@
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
 | [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
+| [A domain that is no whole number of huge pages could not move](domain-of-an-odd-size-was-stranded.md) | fixed |
 | [A drain slowed libvirt's guests, and its deadline did nothing for them](drains-slowed-domains-and-ignored-deadlines.md) | fixed |
 | [The dry run of every domain said that it would not move](dry-run-of-a-domain.md) | fixed |
 | [A drain's dry run promised a domain that QEMU cannot migrate](dry-run-promised-a-blocked-domain.md) | fixed |
 | [`status` showed an earlier move as the one that QEMU had just made](earlier-move-passed-for-qemus-own.md) | fixed |
 | [pageferry-qemu ran itself for ever](emulator-ran-itself.md) | fixed |
+| [A domain that the agent cannot look at passes for another](failed-look-passed-for-another-domain.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
 | [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |
 | [On libvirt 11.3, no move ran on pageferry, and each with --postcopy failed](libvirt-11-could-not-move.md) | fixed |
@@ -28,6 +35,7 @@
 | [A libvirtd that dies at its last command ends a paused domain that has arrived](libvirtd-dies-at-its-last-command.md) | fixed |
 | [A VM that has a manager gets no second attempt](managed-vm-gets-no-second-attempt.md) | fixed |
 | [A VMM that could not load a managed VM never made way](managed-vmm-never-made-way.md) | fixed |
+| [A domain named "db " kept the domain "db" from moving](name-with-a-blank-hid-a-domain.md) | fixed |
 | [Another domain of its name overwrote the XML of a kept domain](namesake-overwrote-a-kept-xml.md) | fixed |
 | [A kept domain was given up for an unrelated one that had come and gone](namesake-that-has-gone-loses-a-domain.md) | fixed |
 | [With no thread to be had, a domain was killed as it arrived natively](no-thread-killed-a-domain.md) | fixed |
@@ -35,6 +43,8 @@
 | [A restarted agent noted an offer again for a moment, though it knew of a namesake](offer-noted-again-beside-a-namesake.md) | fixed |
 | [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
 | [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
+| [The packaged mover could never move a paused domain](packaged-mover-and-a-paused-domain.md) | fixed |
+| [The packaged mover moved instances behind Nova's back](packaged-mover-moved-novas-instances.md) | fixed |
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
 | [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
@@ -44,4 +54,6 @@
 | [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
 | [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
 | [A domain's old copy ran after the domain had been started afresh](stale-domain-ran-after-a-fresh-start.md) | fixed |
+| [A suspend froze a domain without a dirty log for good](suspended-domain-never-switched-over.md) | fixed |
+| [A domain that was suspended in mid-move stood still after the move had failed](suspended-domain-stood-still-after-a-failure.md) | fixed |
 | [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |

@@ -4,9 +4,18 @@
 
 | bug | state |
 | --- | --- |
+| [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | open |
+| [A source's VMM that is killed at the fence, after its save, loses the VM](killed-at-the-fence-after-the-save.md) | open |
+| [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
+| [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | partly fixed |
+| [The fence locks out a VMM that locks its whole image](fence-locks-out-its-vmm.md) | partly fixed |
+| [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
+| [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
+| [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
+| [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
 | [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
@@ -28,11 +37,13 @@
 | [Three endings that a host worked out later were false](endings-worked-out-wrongly.md) | fixed |
 | [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | fixed |
 | [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
+| [A copy that the fence has refused runs at a later try](fence-forgets-a-refusal.md) | fixed |
 | [A `retry` is accepted and begins nothing](first-retry-began-nothing.md) | fixed |
 | [Both hosts waited for ever after a cancel that the source's disk had missed](forgotten-cancel-leaves-both-waiting.md) | fixed |
 | [A restart forgot an accepted `postcopy`](forgotten-postcopy-order.md) | fixed |
 | [A truthful `take-over` at a former destination runs a VM twice](former-destination-takes-over.md) | fixed |
 | [A destination on a full or old disk forgets a boot that it has seen](full-disk-forgot-a-boot.md) | fixed |
+| [A fence directory on GlusterFS serves an old mark](glusterfs-serves-an-old-mark.md) | fixed |
 | [A hanging disk at the destination kept the VM paused, unseen](hanging-disk-kept-the-vm-paused.md) | fixed |
 | [A source resumes a stale copy while its destination's disk hangs](hung-disk-hid-a-boot.md) | fixed |
 | [A VM whose source VMM has died could go to no other destination](kept-vm-has-one-destination.md) | fixed |
@@ -41,20 +52,25 @@
 | [A state that came late went with the agent](late-state-was-not-kept.md) | fixed |
 | [The ending of a later attempt than the disk's was open again after the agent's restart](later-attempts-ending-opens-again.md) | fixed |
 | [A VMM's detach was lost behind its own orders](lost-detach.md) | fixed |
+| [The mark on an image is never flushed](mark-is-not-flushed.md) | fixed |
 | [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |
 | [The source discarded a whole VM that had never run at the destination](never-run-vm-discarded.md) | fixed |
 | [A VM whose source VMM has died is lost if its one attempt fails](no-second-attempt.md) | fixed |
 | [An old disk kept a second attempt from being taken over](old-disk-refused-a-take-over.md) | fixed |
+| [A full mark that comes back old refuses the only copy](old-mark-refuses-the-only-copy.md) | fixed |
 | [The keeper of a move that an older agent began had no state](older-ledger-has-no-room-for-the-state.md) | fixed |
 | [One shortage at the destination refused every later retry](one-shortage-refused-every-retry.md) | fixed |
 | [A destination refused the only copy of a domain over a busy disk](only-copy-refused-over-a-disk.md) | fixed |
+| [A lock that passes fails a load](passing-lock-fails-a-load.md) | fixed |
 | [The pause of an aborted move froze the domain in the next](pause-of-an-earlier-move.md) | fixed |
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
+| [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
 | [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |
+| [The library marks a run and calls `resume` after the VMM has detached](resume-after-a-detach.md) | fixed |
 | [After a DIMM that could not be followed, `virsh resume` aborted QEMU](resume-used-a-freed-vm.md) | fixed |
 | [A VM that had been resumed was called `STILL PAUSED`, and could not be moved](resumed-vm-called-still-paused.md) | fixed |
 | [A `retry` ran the old copy beside a VMM that had yet to attach](retry-came-before-a-vmm-attached.md) | fixed |
@@ -62,6 +78,8 @@
 | [A `retry` ran a stale copy in the stalled VMM of an earlier attempt](retry-joined-an-earlier-attempt.md) | fixed |
 | [`retry --to` the source itself exits with 0, and does nothing](retry-to-the-source-itself.md) | fixed |
 | [A VM was lost with a state that no agent had read](saved-state-that-no-agent-read.md) | fixed |
+| [`take-over` of a second attempt is not checked for staleness](second-attempt-taken-over-unchecked.md) | fixed |
+| [A VM whose image is shareable is listed as fenced, and runs twice](shareable-image-has-no-lock.md) | fixed |
 | [After a completed postcopy, the source kept its copy and a job for good](source-kept-a-dead-copy.md) | fixed |
 | [A source waited for ever for a destination that had completed and lost its disk](source-never-hears-of-an-arrival.md) | fixed |
 | [A source that could not save an ending never learnt it](source-never-learnt-an-unsaved-ending.md) | fixed |
@@ -71,6 +89,7 @@
 | [A stalled source lost a VM that it could have saved](stalled-source-lost-a-saved-vm.md) | fixed |
 | [A stalled VMM revived a move that had failed without it](stalled-vmm-revived-a-move.md) | fixed |
 | [A source's `cancelled` or `failed` was open again after a restart, though its VMM was still there](stayed-ending-opens-again.md) | fixed |
+| [One passing error of the storage opens the fence for good](storage-error-opens-the-fence.md) | fixed |
 | [`take-back` resumed an old copy beside the VM itself](take-back-of-a-stale-copy.md) | fixed |
 | [`take-back` is refused for a domain that never ran at its destination](take-back-refused-though-it-never-ran.md) | fixed |
 | [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
@@ -81,3 +100,4 @@
 | [A VM that was lost with its source did not pause the rollout](vm-lost-with-its-source-pauses-nothing.md) | fixed |
 | [The destination took a VM for a VMM that had died](vm-taken-for-a-dead-vmm.md) | fixed |
 | [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | fixed |
+| [VMs that share an image undo each other's marks](vms-undo-each-others-marks.md) | fixed |

@@ -1,6 +1,6 @@
 # A destination with a poorer CPU crashed the guest
 
-**Partly fixed.** Cost: a VM that has been on richer vCPUs cannot go back to poorer ones. What is left concerns QEMUs that still have the last release's adapter.
+**Fixed.** Cost: a VM that has been on richer vCPUs cannot go back to poorer ones. What was left concerned the adapter of 7d03e6b5, which is no longer supported.
 
 **How it showed.** Linux was booted on `Haswell-noTSX`, and moved to a QEMU that lacked AVX2, BMI1 and BMI2. `pageferry migrate` exited with 0, and the kernel panicked in 4 of 5 runs.
 Another option ROM was harmless, but passed the dry run, and failed the move in the pause with "the VMM has exited".
@@ -24,7 +24,7 @@ The destination compares before it takes a VMM, and in a dry run. The features a
 - We first took libvirt to be as blind. It compares a named model itself. It does not compare `maximum` or `host-passthrough`.
 - Under libvirt the natural place was the agents' first inquiry. But a refusal there falls back to QEMU's own migration, which would crash the guest. So the migration begins, and fails.
 
-**Beside the last release.**
+**Beside 7d03e6b5,** which was then the release.
 
 | source | destination | what is caught |
 | --- | --- | --- |
@@ -35,6 +35,6 @@ The destination compares before it takes a VMM, and in a dry run. The features a
 
 After one move, a VM has today's adapter.
 
-**Not compared.** The CPU's vendor, its address bits and its clock rate. QEMU moves guests across those, and most run on.
+**Not compared at first.** The CPU's vendor, its address bits and its clock rate. The first two [now are](cpu-settings-were-not-compared.md).
 
 **Tests.** [test_qemu_machines.py](../../../tests/test_qemu_machines.py), and `traits_test.cc`.

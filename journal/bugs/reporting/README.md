@@ -4,6 +4,16 @@
 
 | bug | state |
 | --- | --- |
+| [A dry run promises a move that the waiting VMM refuses](dry-run-does-not-ask-the-waiting-vmm.md) | open |
+| [An ended move says for ever that it waits for the disk](ended-move-waited-for-the-disk.md) | open |
+| [`pageferry_migrations_total` counts a move twice, or never](move-counts-twice-or-never.md) | open |
+| [One move has several blackouts](one-move-has-several-blackouts.md) | open |
+| [A VM that is shut down just before its move is called lost](power-off-before-a-move-was-called-lost.md) | open |
+| [A guest that powers off in postcopy is called lost](power-off-in-postcopy-is-called-lost.md) | open |
+| [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | open |
+| [`status VM` is refused once a VM that stayed has exited](status-of-a-name-is-refused.md) | open |
+| [The time left jumps after a restart of the agent](time-left-jumps-after-a-restart.md) | open |
+| [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
 | [After a `retry` or a restart, the blackout is too short or laid on the wrong step](blackout-after-a-retry.md) | fixed |
 | [Under libvirt the status gave three times the true blackout](blackout-counted-from-the-order.md) | fixed |
@@ -14,6 +24,7 @@
 | [A VM whose VMM died while paused was said to run on](dead-vm-said-to-run-on.md) | fixed |
 | [A dry run of a drain missed a VMM that was not attached](dry-run-misses-a-vmm.md) | fixed |
 | [A dry run says that a VM would move which is still paused](dry-run-of-a-paused-vm.md) | fixed |
+| [A VMM that was killed in precopy "ran on at the source"](dying-vmm-said-to-run-on.md) | fixed |
 | [A watch never ended if the agent came back without the VMM](endless-watch.md) | fixed |
 | [After a full disk, `explain` lacked its own half and said that nothing was missing](explain-after-a-full-disk.md) | fixed |
 | [`explain` blamed the destination for a stall at the source](explain-blames-the-wrong-host.md) | fixed |
@@ -23,6 +34,7 @@
 | [The destination's first answer could erase why a move had failed](first-answer-erased-a-reason.md) | fixed |
 | [A name stood for an older move once the latest was forgotten](forgotten-move-uncovered-an-older.md) | fixed |
 | [A host with a long history forgot its newest moves](full-history-forgets-the-newest.md) | fixed |
+| [An old disk called a running VM STILL PAUSED, for good](old-disk-called-a-running-vm-paused.md) | fixed |
 | [Only one end of a move that stood still said what it waited for](one-end-did-not-say-what-it-waited-for.md) | fixed |
 | [A host that was drained in time was overdue once it was powered off](overdue-after-the-fact.md) | fixed |
 | [A failed offer with postcopy left libvirt a job that never ended](postcopy-told-too-early.md) | fixed |
@@ -35,6 +47,8 @@
 | [A stale move hid the VM's latest, and could be taken over beside it](stale-move-hid-the-latest.md) | fixed |
 | [A managed move whose VMM was only stalled was said to have ended](stalled-vmm-said-to-have-ended.md) | fixed |
 | [Status gave a pace and a time left that it could not know](status-promised-an-end.md) | fixed |
+| [A VMM's text was read as an ending](text-of-a-vmm-read-as-an-ending.md) | fixed |
+| [A destination's time in postcopy was negative](time-in-postcopy-was-negative.md) | fixed |
 | [The command exited with 0 when its output could not be written](unwritten-output.md) | fixed |
 | [`cancel` says that a VM stays at the source, which it has left](vm-said-to-stay-that-had-left.md) | fixed |
 | [A watch without a planner outlasted both `--patience` and `--deadline`](watch-outlasts-its-patience.md) | fixed |

@@ -4,7 +4,13 @@
 
 | bug | state |
 | --- | --- |
+| [A VMM keeps a shutdown from cancelling another VM's move](borrowed-id-holds-a-shutdown.md) | open |
+| [One QEMU's command line makes the planner hang up on its host](command-line-silences-a-host.md) | open |
 | [A hostile host can put off another's reboot](hostile-host-puts-off-a-reboot.md) | open |
+| [Offers of huge VMs keep another move's cut lanes out](huge-offers-keep-lanes-out.md) | open |
+| [Long texts in facts break `list`, the shutdown and the record of attempts](long-texts-in-facts.md) | open |
+| [Malformed facts, repeated, block the agent's API](malformed-facts-block-the-api.md) | open |
+| [A QEMU whose domain has an odd name speaks for any UUID](qemu-speaks-for-any-uuid.md) | open |
 | [A VMM that kept its memory's file busy as it attached froze the agent](attaching-vmm-froze-the-agent.md) | partly fixed |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](holes-in-a-ledger-delay-others.md) | partly fixed |
 | [Any local user could keep a host from being rebooted](local-user-blocks-a-reboot.md) | partly fixed |
@@ -21,6 +27,7 @@
 | [Any local user could keep all VMMs from the agent](local-user-kept-vmms-out.md) | fixed |
 | [One VMM could attach any number of times](one-vmm-attached-many-times.md) | fixed |
 | [VMMs that were about to be refused filled the agent's address space](refused-vmms-took-address-space.md) | fixed |
+| [`systemctl reload` succeeded though the agent had refused the files](reload-succeeded-though-refused.md) | fixed |
 | [A revocation fails the moves that a host makes with its new certificate](revocation-goes-by-name.md) | fixed |
 | [A host that was revoked in precopy was still handed the VM](revoked-in-precopy.md) | fixed |
 | [A planner obeyed an operator whose issuer was revoked](revoked-issuer-still-obeyed.md) | fixed |

@@ -4,6 +4,11 @@
 
 | bug | state |
 | --- | --- |
+| [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | open |
+| [A throttle's `lift` is called while the VM is paused](throttle-is-lifted-in-the-pause.md) | open |
+| [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
+| [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
+| [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
 | [A VMM that held its file's lock kept the agent from being replaced](agent-cannot-be-killed.md) | fixed |
 | [One build of the agent did not load](agent-did-not-load.md) | fixed |
 | [An agent would not stop after a `retry --to` had completed](agent-hangs-after-a-detour.md) | fixed |
@@ -16,10 +21,12 @@
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
 | [An empty or zero value meant something wider](empty-values-meant-something-wider.md) | fixed |
 | [Every package called itself 0.1.0](every-package-had-one-version.md) | fixed |
+| [A move failed to a host that has several addresses or names](hosts-with-several-addresses-or-names.md) | fixed |
 | [A keeper ran on cores that were set aside for guests](keeper-left-the-agents-cores.md) | fixed |
 | [A cancel during the launch left a VMM behind](launched-vmm-left-behind.md) | fixed |
 | [A launched VMM was shut out once its launcher had exited](launched-vmm-shut-out.md) | fixed |
 | [A VMM could make the agent wait in `close`](lingering-sockets.md) | fixed |
+| [Very long lines crashed `adopt` and `--check-config`](long-lines-crashed-adopt.md) | fixed |
 | [A VM was sent to a host that was shutting down, and died with it](move-begins-during-a-shutdown.md) | fixed |
 | [A name server that did not answer kept an agent from stopping](name-server-held-a-restart-up.md) | fixed |
 | [`pageferry migrate` named a host to which the domain had not gone](order-named-the-wrong-host.md) | fixed |
@@ -30,9 +37,12 @@
 | [A shutdown does not find a socket whose key is quoted](shutdown-calls-the-wrong-socket.md) | fixed |
 | [A shutdown goes ahead in postcopy once ten agents have failed to start](shutdown-gives-up-on-the-agent.md) | fixed |
 | [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | fixed |
+| [An orderly shutdown killed a domain in postcopy](shutdown-killed-an-arriving-domain.md) | fixed |
 | [A shutdown missed a postcopy that only a stalled VMM knew of](shutdown-misses-a-stalled-vmm.md) | fixed |
 | [Configurations, certificates and etcd as sites have them got the wrong complaint, or none](site-setups-named-the-wrong-fault.md) | fixed |
 | [After five cancels, a host turned the VM away](start-limit-of-incoming-vms.md) | fixed |
 | [Under strict overcommit, a file that shrank killed the agent](strict-overcommit.md) | fixed |
+| [`adopt --undo` left libvirtd unable to start](undo-broke-qemu-conf.md) | fixed |
+| [`adopt --undo` shut out a domain that started meanwhile](undo-shut-a-starting-domain-out.md) | fixed |
 | [The guard against other ledgers passed when the agent did not answer](upgrade-guard-failed-open.md) | fixed |
 | [An upgrade after a failed move shut a running VM out](upgrade-shut-a-running-vm-out.md) | fixed |

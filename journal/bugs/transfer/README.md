@@ -22,9 +22,11 @@
 | [`max-rate` with an empty name capped the whole host](empty-name-caps-the-host.md) | fixed |
 | [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
 | [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
+| [A description that came late matched every machine](late-description-matched-everything.md) | fixed |
 | [A `steady-state` that was late took back a later grant](late-steady-state.md) | fixed |
 | [Page lending could lose writes, or the VM](lending-can-leave-a-hole.md) | fixed |
 | [Lending's look for a gap was fooled by the legacy layout](lending-in-the-legacy-layout.md) | fixed |
+| [Lines of a description were not compared](lines-of-a-description-not-compared.md) | fixed |
 | [One fault of its load left a paused VM behind another's storm](load-that-faults-starves-the-pause.md) | fixed |
 | [Postcopy sent the same chunks for ever on a long path](long-path-sends-for-ever.md) | fixed |
 | [Each new downtime woke the source of a move that had ended](new-downtime-woke-an-ended-move.md) | fixed |
@@ -37,6 +39,8 @@
 | [An agent with cores of its own spun for ever when its lanes connected again](realtime-lanes-spun-in-openssl.md) | fixed |
 | [A downtime that QEMU had refused counted for pageferry](refused-downtime-counted.md) | fixed |
 | [A restart lifted an operator's cap on a managed move](restart-lifted-an-operators-cap.md) | fixed |
+| [After a restart of the source's agent, `retry` took a poorer CPU](retry-compared-no-machines.md) | fixed |
+| [A VM was handed to a tmpfs that had no room for it](room-counted-for-each-region.md) | fixed |
 | [`--postcopy-after-precopy` could wait for ever](second-pass-not-told.md) | fixed |
 | [A cut that was shorter than `migration.peer_timeout` failed a move](short-cut-failed-a-move.md) | fixed |
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
@@ -44,3 +48,4 @@
 | [A link that was slower than `link.rate` was sent everything many times](slow-link-is-sent-everything-again.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
+| [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
