@@ -55,6 +55,8 @@ bool interrupted_within(Duration time) {
 OrFailure<v1::Migration> watch(Client& client, v1::Migration migration, Duration patience,
                                Display& display) {
   Instant last_heard = now();
+  // An order to libvirt may lead to several migrations. An agent that restarts may know only those.
+  std::string id = migration.id();
   while (!has_ended(migration)) {
     display.show(migration);
     if (interrupted_within(kInterval)) {
@@ -64,7 +66,8 @@ OrFailure<v1::Migration> watch(Client& client, v1::Migration migration, Duration
           "--watch {0}`, or stop it with `pageferry cancel {0}`",
           migration.id());
     }
-    OrFailure<v1::Migration> next = client.status(migration.id(), kCallTimeout);
+    OrFailure<v1::Migration> next = client.status(id, kCallTimeout);
+    if (!next && next.error().code == kNotFound) id = migration.id();
     if (next) {
       // An agent knows the phase only once the VMM is back.
       if (next->phase() != v1::PHASE_UNSPECIFIED) last_heard = now();

@@ -302,9 +302,12 @@ void Cell::list_arrivals() {
   for (const auto& [name, host] : hosts_) {
     for (const auto& [vm, move] : host.leaving) {
       Host* to = move.is_ordered() ? find_host(move.to) : nullptr;
-      if (to != nullptr)
-        to->arrivals.push_back(
-            {.vm = move.vm, .from = name, .has_got_in = move.phase >= v1::PHASE_PRECOPY});
+      if (to == nullptr) continue;
+      // A domain that is not attached goes by QEMU's own migration, which calls at no door.
+      bool needs_no_door = move.vm.managed && move.vm.presence_id == 0 && to->find(vm) != nullptr;
+      to->arrivals.push_back({.vm = move.vm,
+                              .from = name,
+                              .has_got_in = move.phase >= v1::PHASE_PRECOPY || needs_no_door});
     }
   }
   for (const v1::Claim& claim : intent_.claims()) {

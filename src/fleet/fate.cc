@@ -169,6 +169,12 @@ bool is_handed_over_by_its_source(const v1::Claim& claim, const Host* from) {
          });
 }
 
+bool is_domain_safe_by_its_source(const v1::Claim& claim, const Host* from) {
+  const Vm* vm = from != nullptr && from->present ? find_at(claim, from) : nullptr;
+  return is_handed_over_by_its_source(claim, from) ||
+         (vm != nullptr && vm->is_known_to_run && is_in(*vm, claim.from_vmm(), claim.from_pid()));
+}
+
 bool is_safe_by_its_source(const v1::Claim& claim, const Host* from) {
   if (from == nullptr) return false;
   if (is_handed_over_by_its_source(claim, from)) return true;

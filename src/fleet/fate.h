@@ -33,6 +33,8 @@ bool depends_on_destination(const v1::Migration& departure, const Host* to);
 // The source's word that this very move has completed, or null.
 const v1::Migration* find_completion(const v1::Claim& claim, const Host* from);
 bool is_handed_over_by_its_source(const v1::Claim& claim, const Host* from);
+// The same, or the QEMU that the domain was to leave says that it runs.
+bool is_domain_safe_by_its_source(const v1::Claim& claim, const Host* from);
 // Its VMM at the source runs it, is moving it anew, or has handed all of it over.
 bool is_safe_by_its_source(const v1::Claim& claim, const Host* from);
 

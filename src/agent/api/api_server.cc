@@ -244,7 +244,8 @@ class Service final : public v1::Agent::Service {
       }
       if (!writer.Write(migration)) return Status::CANCELLED;
       if (migration.outcome() != v1::OUTCOME_UNSPECIFIED) return Status::OK;
-      id_or_vm = migration.id();  // The VM's name may soon stand for its next migration.
+      // The VM's name may soon stand for its next migration.
+      if (id_or_vm == migration.vm()) id_or_vm = migration.id();
     } while (!rings_within(stopping_, kWatchInterval));
     return {grpc::UNAVAILABLE, "the agent is stopping"};
   }

@@ -52,7 +52,7 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   int64_t started = std::clamp<int64_t>(attempt.started_unix_ms, 0, unix_ms());
   migration.set_started_unix_ms(started);
   int64_t ended = std::clamp(attempt.ended_unix_ms, started, std::max(started, unix_ms()));
-  migration.set_total_s(static_cast<double>(ended - started) / 1e3);
+  migration.set_total_s(seconds_between(started, ended));
   return printable(std::move(migration));
 }
 
@@ -78,7 +78,14 @@ Attempts::~Attempts() {
 
 void Attempts::note(const vmm::Facts& facts, uint64_t memory_bytes) {
   std::vector<std::string> ids;
-  for (const vmm::Attempt& attempt : facts.attempts) {
+  for (vmm::Attempt attempt : facts.attempts) {
+    // Only at the end of a postcopy does QEMU hear from the destination.
+    auto is_confirmed = [&, id = to_string(MigrationId{attempt.id})](const v1::Migration& one) {
+      return one.id() == id && one.vm() == facts.vm &&
+             (one.phase() == v1::PHASE_POSTCOPY || one.outcome() == v1::OUTCOME_COMPLETED);
+    };
+    if (attempt.stage == vmm::Attempt::Stage::kMoved && std::ranges::none_of(all(), is_confirmed))
+      attempt.stage = vmm::Attempt::Stage::kSent;
     v1::Migration migration = describe(attempt);
     migration.set_vm(facts.vm);
     migration.set_memory_bytes(memory_bytes);
@@ -111,6 +118,10 @@ void Attempts::note(const v1::Migration& attempt) {
   bell_.ring();
 }
 
+void Attempts::note_arrival(const std::string& vm) {
+  close([&](const v1::Migration& one) { return one.vm() == vm; }, /*has_arrived=*/true);
+}
+
 void Attempts::close_all_but(std::span<const v1::Vm> domains, int64_t listed_unix_ms) {
   close([&](const v1::Migration& one) {
     return one.started_unix_ms() < listed_unix_ms &&
@@ -118,13 +129,19 @@ void Attempts::close_all_but(std::span<const v1::Vm> domains, int64_t listed_uni
   });
 }
 
-void Attempts::close(const std::function<bool(const v1::Migration&)>& is_orphan) {
+void Attempts::close(const std::function<bool(const v1::Migration&)>& is_meant, bool has_arrived) {
   all_.with([&](Migrations& all) {
     for (v1::Migration& one : all) {
-      if (one.phase() == v1::PHASE_ENDED || !is_orphan(one)) continue;
+      if (one.phase() == v1::PHASE_ENDED || !is_meant(one)) continue;
       one.set_phase(v1::PHASE_ENDED);
-      one.set_outcome(v1::OUTCOME_UNKNOWN);
-      one.set_reason("its QEMU has gone, and no agent has heard how the move ended");
+      one.set_outcome(has_arrived ? v1::OUTCOME_COMPLETED : v1::OUTCOME_UNKNOWN);
+      if (has_arrived) {
+        one.set_progress(1);
+        one.clear_progress_is_unknown();
+        one.set_total_s(seconds_between(one.started_unix_ms(), unix_ms()));
+      } else {
+        one.set_reason("its QEMU has gone, and no agent has heard that the domain has arrived");
+      }
       one.clear_waiting_for();
       is_saved_ = false;
       bell_.ring();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <span>
 #include <thread>
@@ -11,6 +12,10 @@
 #include "vmm/facts/facts.h"
 
 namespace pageferry {
+
+inline double seconds_between(int64_t from_unix_ms, int64_t to_unix_ms) {
+  return static_cast<double>(std::max<int64_t>(0, to_unix_ms - from_unix_ms)) / 1e3;
+}
 
 // The record of the moves of domains from this host that pageferry has not carried: those by QEMU's
 // own migration, and those that were refused. Any thread may use it, and none waits for the disk.
@@ -28,6 +33,8 @@ class Attempts {
   void note(const vmm::Facts& facts, uint64_t memory_bytes);
   // One that no QEMU has heard of.
   void note(const v1::Migration& attempt);
+  // libvirtd says that the domain's destination has it. QEMU cannot tell that from `virsh destroy`.
+  void note_arrival(const std::string& vm);
   // Nobody will tell the end of one that began before then, if its domain is not among these.
   void close_all_but(std::span<const v1::Vm> domains, int64_t listed_unix_ms);
 
@@ -35,7 +42,7 @@ class Attempts {
   std::vector<v1::Migration> all() const { return all_.load(); }
 
  private:
-  void close(const std::function<bool(const v1::Migration&)>& is_orphan);
+  void close(const std::function<bool(const v1::Migration&)>& is_meant, bool has_arrived = false);
   void keep_saving(const std::stop_token& stop);
 
   const std::filesystem::path file_;

@@ -18,6 +18,8 @@ vmm::Facts told(const std::string& vm, uint64_t id, Stage stage) {
 TEST(Attempts, OutlastTheAgentButNotADamagedFile) {
   ScratchDir dir;
   Attempts(dir / "kept.attempts").note(told("db", 1, Stage::kMoved), 4096);
+  EXPECT_EQ(Attempts(dir / "kept.attempts").all().at(0).outcome(), v1::OUTCOME_UNSPECIFIED);
+  Attempts(dir / "kept.attempts").note_arrival("db");
   std::vector<v1::Migration> kept = Attempts(dir / "kept.attempts").all();
   ASSERT_EQ(kept.size(), 1U);
   EXPECT_EQ(kept[0].outcome(), v1::OUTCOME_COMPLETED);

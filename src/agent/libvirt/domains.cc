@@ -22,6 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using nlohmann::json;
+using ownership::DomainJob;
+using ownership::DomainState;
 
 constexpr Duration kRestAfterSilence = 2s;
 // Two changes of a file within this long may have the same time.
@@ -116,6 +118,12 @@ uint64_t unallocated_bytes(const fs::path& status, const v1::Vm& vm) {
     }
   }
   return bytes;
+}
+
+bool was_written_since(const fs::path& file, int64_t unix_ms) {
+  struct stat facts{};
+  return ::stat(file.c_str(), &facts) == 0 &&
+         facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000 > unix_ms;
 }
 
 bool is_uuid(std::string_view name) {
@@ -230,7 +238,7 @@ Result<std::vector<Uuid>> Domains::uuids_of_live(const std::string& vm, bool onl
 }
 
 Result<Uuid> Domains::uuid_of(const Qemu& qemu) const {
-  Uuid uuid = PF_TRY(ask_for_uuid(run_dir_ / "../libvirt-sock-ro", qemu.domain));
+  Uuid uuid = PF_TRY(ask_for_uuid(socket(), qemu.domain));
   // The name may have passed to another domain while we asked.
   if (PF_TRY(writer_of(run_dir_ / (qemu.domain + ".pid"))) != qemu.pid) {
     return fail("process {} is no longer the QEMU of {}", qemu.pid, printable(qemu.domain));
@@ -239,68 +247,64 @@ Result<Uuid> Domains::uuid_of(const Qemu& qemu) const {
 }
 
 // libvirtd writes the domain's file anew whenever it pauses or resumes it.
-std::optional<bool> Domains::is_paused(const v1::Vm& domain) {
+DomainState Domains::last_state_of(const v1::Vm& domain) {
   fs::path file = file_of(domain);
   std::string name = file.stem();
   std::error_code error;
   fs::file_time_type written = fs::last_write_time(file, error);
-  if (error || file == run_dir_) return std::nullopt;
-  std::optional<bool> known = known_.with([&](const Known& all) {
+  if (error || file == run_dir_) return DomainState::kRefused;
+  std::optional<DomainState> known = known_.with([&](const Known& all) {
     auto one = all.find(name);
-    bool is_current = one != all.end() && one->second.paused_from == written;
-    return is_current ? std::optional(one->second.is_paused) : std::nullopt;
+    bool is_current = one != all.end() && one->second.state_from == written;
+    return is_current ? std::optional(one->second.state) : std::nullopt;
   });
-  if (known || now() < glances_again_at_.load()) return known;
+  if (known || now() < glances_again_at_.load()) return known.value_or(DomainState::kAway);
   bool is_settled = fs::file_time_type::clock::now() > written + kFileTick;
-  Result<bool> answer = glance_if_paused(run_dir_ / "../libvirt-sock-ro", name);
-  if (!answer) {
+  DomainState answer = glance_at_state(socket(), name);
+  if (is_unanswered(answer)) {
     glances_again_at_.store(now() + kRestAfterSilence);
-    return std::nullopt;
+    return answer;
   }
   known_.with([&](Known& all) {
     auto one = all.find(name);
     if (one == all.end() || !is_settled) return;
-    one->second.is_paused = *answer;
-    one->second.paused_from = written;
+    one->second.state = answer;
+    one->second.state_from = written;
   });
-  return *answer;
+  return answer;
 }
 
-bool Domains::is_left_in_postcopy(const std::string& vm) const {
-  return ask_if_left_in_postcopy(run_dir_ / "../libvirt-sock-ro", vm).value_or(false);
+DomainState Domains::state_of(const v1::Vm& domain) const {
+  fs::path file = file_of(domain);
+  return file == run_dir_ ? DomainState::kRefused : ask_for_state(socket(), file.stem().native());
 }
 
-Result<bool> Domains::is_paused_by_move(const std::string& vm) const {
-  return ask_if_paused_by_move(run_dir_ / "../libvirt-sock-ro", vm);
+DomainJob Domains::job_of(const v1::Vm& domain, const std::function<bool()>& is_moot) const {
+  fs::path file = file_of(domain);
+  if (file == run_dir_) return DomainJob::kRefused;
+  Result<bool> answer = has_job({.domain = file.stem()}, is_moot);
+  if (answer) return *answer ? DomainJob::kOther : DomainJob::kNone;
+  if (answer.error().kind == Error::Kind::kRefused) return DomainJob::kIncoming;
+  return answer.error().kind == Error::Kind::kPending ? DomainJob::kAway : DomainJob::kRefused;
 }
 
-// The job may have run it and ended between the first two questions.
-bool Domains::is_left_paused(const std::string& vm) const {
-  return is_paused_by_move(vm).value_or(false) && !has_job({.domain = vm}, {}).value_or(true) &&
-         is_paused_by_move(vm).value_or(false);
+bool Domains::has_started_since(const v1::Vm& domain, int64_t unix_ms) const {
+  return was_written_since(file_of(domain).replace_extension(".pid"), unix_ms);
 }
 
-bool Domains::is_paused_after_restart(const std::string& vm, int64_t unix_ms) const {
-  struct stat facts{};
-  return ::stat((run_dir_ / "driver.pid").c_str(), &facts) == 0 &&
-         facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000 > unix_ms &&
-         ask_if_paused(run_dir_ / "../libvirt-sock-ro", vm).value_or(false);
+bool Domains::has_libvirtd_started_since(int64_t unix_ms) const {
+  return was_written_since(run_dir_ / "driver.pid", unix_ms);
 }
+
+Result<Fd> Domains::events() const { return ask_for_events(socket()); }
 
 Result<bool> Domains::has_job(const Qemu& qemu, const std::function<bool()>& is_moot) const {
-  return ask_if_in_job(run_dir_ / "../libvirt-sock-ro", qemu.domain, is_moot);
+  return ask_if_in_job(socket(), qemu.domain, is_moot);
 }
 
 bool Domains::has_socket() const {
   std::error_code error;
-  return fs::exists(run_dir_ / "../libvirt-sock-ro", error);
-}
-
-bool Domains::may_have_job(const std::string& vm, bool had_socket) const {
-  Result<bool> answer = has_job({.domain = vm}, {});
-  if (answer) return *answer;
-  Error::Kind kind = answer.error().kind;
-  return kind == Error::Kind::kPending || (had_socket && kind == Error::Kind::kNotFound);
+  return fs::exists(socket(), error);
 }
 
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {
@@ -318,7 +322,7 @@ void Domains::follow_dimms(const std::string& name, Domain& domain) {
   std::error_code error;
   fs::file_time_type written = fs::last_write_time(run_dir_ / (name + ".xml"), error);
   if (error || written == domain.sized_from) return;
-  Result<DomainMemory> memory = ask_for_memory(run_dir_ / "../libvirt-sock-ro", name);
+  Result<DomainMemory> memory = ask_for_memory(socket(), name);
   if (!memory) return asks_again_at_.store(now() + kRestAfterSilence);
   resize(domain.vm, domain.without_dimms, *memory);
   domain.sized_from = written;

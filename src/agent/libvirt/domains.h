@@ -55,26 +55,22 @@ class Domains {
 
   // What libvirtd last said of one of list()'s domains, unless that may be out of date. It waits
   // only a moment, and only after a change.
-  std::optional<bool> is_paused(const v1::Vm& domain);
+  ownership::DomainState last_state_of(const v1::Vm& domain);
 
-  // Whether libvirtd answers that it has paused the domain for a postcopy.
-  bool is_left_in_postcopy(const std::string& vm) const;
+  // These two ask libvirtd, and wait for it.
+  ownership::DomainState state_of(const v1::Vm& domain) const;
+  ownership::DomainJob job_of(const v1::Vm& domain, const std::function<bool()>& is_moot) const;
 
-  // Or for any other migration.
-  Result<bool> is_paused_by_move(const std::string& vm) const;
+  // Whether its QEMU is known to have started after that time, and the same for libvirtd.
+  bool has_started_since(const v1::Vm& domain, int64_t unix_ms) const;
+  bool has_libvirtd_started_since(int64_t unix_ms) const;
 
-  // Whether it answers so, and has no job that might yet run the domain.
-  bool is_left_paused(const std::string& vm) const;
-
-  // Whether libvirtd has started since that time, and answers that the domain is paused at all.
-  bool is_paused_after_restart(const std::string& vm, int64_t unix_ms) const;
+  // As ask_for_events().
+  Result<Fd> events() const;
 
   // As ask_if_in_job().
   Result<bool> has_job(const Qemu& qemu, const std::function<bool()>& is_moot) const;
 
-  // Whether libvirtd has a job for the domain, or is stalled or down. It waits for libvirtd.
-  // One that is stopped in order removes its socket, so that counts as down if it `had_socket`.
-  bool may_have_job(const std::string& vm, bool had_socket) const;
   bool has_socket() const;
 
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
@@ -86,11 +82,12 @@ class Domains {
     std::vector<v1::Region> without_dimms;
     bool has_slots = false;                      // For DIMMs.
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
-    bool is_paused = false;
-    std::optional<std::filesystem::file_time_type> paused_from;  // The same for `is_paused`.
+    ownership::DomainState state{};
+    std::optional<std::filesystem::file_time_type> state_from;  // The same for `state`.
   };
   using Known = std::map<std::string, Domain>;
 
+  std::filesystem::path socket() const { return run_dir_ / "../libvirt-sock-ro"; }
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
   Domain describe(const std::string& name, const Known& known) const;
   void follow_dimms(const std::string& name, Domain& domain);
@@ -100,7 +97,7 @@ class Domains {
   // By libvirt's name. Reading a command line takes a lock that the guest's faults need too.
   Synchronized<Known> known_;
   Synchronized<Instant> asks_again_at_;     // After libvirtd has not answered.
-  Synchronized<Instant> glances_again_at_;  // The same for is_paused().
+  Synchronized<Instant> glances_again_at_;  // The same for last_state_of().
 };
 
 }  // namespace pageferry

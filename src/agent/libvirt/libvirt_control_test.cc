@@ -1,5 +1,6 @@
 #include "agent/libvirt/libvirt_control.h"
 
+#include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -7,6 +8,7 @@
 
 #include "agent/api/fake_control.h"
 #include "os/scratch_dir.h"
+#include "os/wall_clock.h"
 
 namespace pageferry {
 namespace {
@@ -47,15 +49,41 @@ TEST(Domains, OnlyAMissingFolderMeansNone) {
   EXPECT_FALSE(Domains(dir.write("a file", "")).check_all_among({}));
 }
 
+// Says of any domain that it runs, and has no job.
+class IdleLibvirtd {
+ public:
+  explicit IdleLibvirtd(const std::filesystem::path& socket)
+      : listener_(*UnixListener::open(socket, SOCK_STREAM, {})) {}
+
+ private:
+  void serve(const std::stop_token& stop) const {
+    constexpr uint32_t kGetState = 212;
+    for (std::vector<Fd> callers; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      if (Fd caller = listener_.accept().value_or(Fd())) callers.push_back(std::move(caller));
+      std::erase_if(callers, [](const Fd& caller) {
+        std::array<uint32_t, 64> words{};
+        ssize_t bytes = ::recv(caller.get(), words.data(), sizeof words, MSG_DONTWAIT);
+        if (bytes <= 0) return bytes == 0;
+        words[0] = htonl(9 * sizeof(uint32_t));  // The call's own header, and two words.
+        words[7] = words[8] = htonl(ntohl(words[3]) == kGetState ? 1 : 0);
+        return ::send(caller.get(), words.data(), ntohl(words[0]), MSG_NOSIGNAL) < 0;
+      });
+    }
+  }
+
+  const UnixListener listener_;
+  std::jthread thread_{std::bind_front(&IdleLibvirtd::serve, this)};
+};
+
 // Its domain "web" has a process that looks like a QEMU for as long as the test runs.
 class OrderedMoves : public testing::Test {
  protected:
   OrderedMoves() {
-    std::string fake = "echo $$ >" + (dir_ / "web.pid").native() + "; echo; read _";
+    dir_.write("qemu/web.xml", "");
+    std::string fake = "echo $$ >" + (dir_ / "qemu/web.pid").native() + "; echo; read _";
     qemu_ = ::popen(fmt::format("exec sh -c '{}' -m 16 >{}", fake, (dir_ / "up").native()).c_str(),
                     "w");
     while (dir_.read("up").empty()) std::this_thread::sleep_for(1ms);
-    dir_.write("web.xml", "");
     request_.set_vm("web");
     request_.set_destination("10.0.0.2:7420");
     request_.set_destination_name("host-b");
@@ -64,7 +92,7 @@ class OrderedMoves : public testing::Test {
 
   LibvirtControl& run(const std::string& script) {
     return control_.emplace(
-        agent_, Config::Libvirt{dir_.path(), {"sh", "-c", "cd $0; " + script, dir_.path()}},
+        agent_, Config::Libvirt{dir_ / "qemu", {"sh", "-c", "cd $0; " + script, dir_ / "qemu"}},
         dir_ / "orders", dir_ / "libvirt.attempts");
   }
 
@@ -80,6 +108,7 @@ class OrderedMoves : public testing::Test {
   }
 
   ScratchDir dir_;
+  std::optional<IdleLibvirtd> libvirtd_{dir_ / "libvirt-sock-ro"};
   FILE* qemu_;
   FakeControl agent_;
   v1::MigrateRequest request_;
@@ -87,7 +116,7 @@ class OrderedMoves : public testing::Test {
 };
 
 TEST_F(OrderedMoves, NeverReachTheAgent) {
-  LibvirtControl control(agent_, {dir_.path()}, dir_ / "orders", dir_ / "libvirt.attempts");
+  LibvirtControl control(agent_, {dir_ / "qemu"}, dir_ / "orders", dir_ / "libvirt.attempts");
   EXPECT_THAT(control.migrate(request_).error().message, HasSubstr("libvirt.migrate_command"));
   EXPECT_THAT(control.vms().back().obstacle(), HasSubstr("libvirt.migrate_command"));
   request_.set_verify(true);
@@ -108,8 +137,14 @@ TEST_F(OrderedMoves, AreJudgedByWhereTheDomainIs) {
               HasSubstr("the cause"));
   EXPECT_EQ(ending("true").outcome(), v1::OUTCOME_FAILED);
   EXPECT_EQ(ending("rm $PAGEFERRY_VM.xml").outcome(), v1::OUTCOME_COMPLETED);
-  dir_.write("web.xml", "");
+  dir_.write("qemu/web.xml", "");
   EXPECT_EQ(ending("rm web.xml; false").outcome(), v1::OUTCOME_UNKNOWN);
+}
+
+TEST_F(OrderedMoves, AreNotSaidToFailIfLibvirtdCannotBeAsked) {
+  libvirtd_.reset();
+  std::filesystem::remove(dir_ / "libvirt-sock-ro");
+  EXPECT_EQ(ending("false").outcome(), v1::OUTCOME_UNKNOWN);
 }
 
 TEST_F(OrderedMoves, ShowTheMigrationThatTheyLedToAndEndWithTheCommand) {
@@ -125,7 +160,7 @@ TEST_F(OrderedMoves, ShowTheMigrationThatTheyLedToAndEndWithTheCommand) {
   EXPECT_EQ(control.migrations().size(), 1U);
   EXPECT_EQ(control.status(order.id())->id(), ours.id());
   EXPECT_EQ(control.status("web")->waiting_for(), "libvirt");
-  dir_.write("go", "");
+  dir_.write("qemu/go", "");
   EXPECT_EQ(ending_of(order.id()).DebugString(), ours.DebugString());
 }
 
@@ -134,7 +169,7 @@ TEST_F(OrderedMoves, AreFollowedByTheNextAgent) {
   LibvirtControl& next = run("true");
   EXPECT_EQ(next.status("web")->waiting_for(), "libvirt");
   EXPECT_EQ(next.migrate(request_).error().kind, Error::Kind::kRefused);
-  dir_.write("go", "");
+  dir_.write("qemu/go", "");
   EXPECT_EQ(ending_of(id).outcome(), v1::OUTCOME_FAILED);
 }
 
@@ -150,7 +185,7 @@ TEST_F(OrderedMoves, ThatQemuHasCarriedAreRememberedByTheNextAgents) {
 TEST_F(OrderedMoves, ThatEndedAsUnknownStaySoThoughTheDomainIsBack) {
   v1::Migration ended = ending("rm web.xml; echo no route >&2; false");
   ASSERT_EQ(ended.outcome(), v1::OUTCOME_UNKNOWN);
-  dir_.write("web.xml", "");
+  dir_.write("qemu/web.xml", "");
   for (int restart = 0; restart < 2; ++restart) {
     Result<v1::Migration> remembered = run("true").status(ended.id());
     ASSERT_TRUE(remembered);
@@ -158,6 +193,18 @@ TEST_F(OrderedMoves, ThatEndedAsUnknownStaySoThoughTheDomainIsBack) {
   }
   dir_.write(fmt::format("orders/{}.doubt", ended.id()), "");  // As a full file system leaves it.
   EXPECT_EQ(run("true").status(ended.id())->outcome(), v1::OUTCOME_UNKNOWN);
+}
+
+TEST_F(OrderedMoves, AreCalledEarlierOnlyOnceAnotherQemuHasTheDomain) {
+  v1::Migration moved = FakeControl::at(1, v1::OUTCOME_COMPLETED);
+  moved.set_vm("web");
+  moved.set_role(v1::ROLE_SOURCE);
+  moved.set_managed(true);
+  moved.set_started_unix_ms(unix_ms());
+  agent_.script({moved});
+  EXPECT_EQ(run("true").status("web")->since(), "");
+  last_write_time(dir_ / "qemu/web.pid", std::filesystem::file_time_type::clock::now() + 1s);
+  EXPECT_THAT(control_->status("web")->since(), HasSubstr("it has started here"));
 }
 
 TEST_F(OrderedMoves, DoNotWaitForAQemuThatLibvirtHasEnded) {
@@ -168,7 +215,7 @@ TEST_F(OrderedMoves, DoNotWaitForAQemuThatLibvirtHasEnded) {
   agent_.script({from_disk});
   LibvirtControl& control = run("true");
   EXPECT_EQ(control.status("web")->outcome(), v1::OUTCOME_UNSPECIFIED);
-  std::filesystem::remove(dir_ / "web.xml");
+  std::filesystem::remove(dir_ / "qemu/web.xml");
   EXPECT_EQ(control.status("web")->outcome(), v1::OUTCOME_UNKNOWN);
 }
 

@@ -26,12 +26,20 @@ constexpr uint32_t kProgram = 0x20008086;
 constexpr uint32_t kProgramVersion = 1;
 constexpr uint32_t kReadOnly = 1;
 constexpr uint32_t kPolkit = 2;
+constexpr uint32_t kRunning = 1;
+constexpr uint32_t kInPostcopy = 10;
+constexpr uint32_t kInFailedPostcopy = 11;
 constexpr uint32_t kPaused = 3;
 constexpr uint32_t kForNoKnownReason = 0;
 constexpr uint32_t kForMigration = 2;
 constexpr uint32_t kForPostcopy = 12;
 constexpr uint32_t kForFailedPostcopy = 13;
+constexpr uint32_t kShuttingDown = 4;
+constexpr uint32_t kShutOff = 5;
 constexpr uint32_t kNoJob = 0;
+constexpr uint32_t kStoppedEvent = 5;
+constexpr uint32_t kAsMigrated = 3;
+constexpr uint32_t kUnsupportedError = 84;
 enum class Procedure : uint8_t {
   kOpen = 1,
   kGetXml = 14,
@@ -39,6 +47,8 @@ enum class Procedure : uint8_t {
   kLookUpByName = 23,
   kListAuth = 66,
   kAuthPolkit = 70,
+  kRegisterForEvents = 105,
+  kLifecycleEvent = 107,
   kGetJobInfo = 163,
   kGetState = 212
 };
@@ -67,8 +77,17 @@ std::unexpected<Error> fail_call(std::string_view step) {
   return failure;
 }
 
+uint32_t first_word_of(std::string_view data) {
+  uint32_t value = 0;
+  for (uint8_t byte : data.substr(0, kWordBytes)) value = value << 8 | byte;
+  return value;
+}
+
 class Client {
  public:
+  Client(Fd socket, Instant deadline, std::function<bool()> is_moot = {})
+      : socket_(std::move(socket)), deadline_(deadline), is_moot_(std::move(is_moot)) {}
+
   static Result<Client> connect(const std::filesystem::path& path, Duration patience,
                                 std::function<bool()> is_moot = {}) {
     sockaddr_un address{.sun_family = AF_UNIX};
@@ -96,19 +115,29 @@ class Client {
         std::ssize(message)) {
       return fail_call("sending");
     }
-    std::string header = PF_TRY(read(kHeaderBytes));
-    uint32_t bytes = 0;
-    for (uint8_t byte : header.substr(0, kWordBytes)) bytes = bytes << 8 | byte;
-    if (bytes < kHeaderBytes || bytes > kMaxReplyBytes || !header.ends_with(word(0))) {
-      return fail("it refused call {}; its log says why", std::to_underlying(procedure));
-    }
-    return read(bytes - kHeaderBytes);
+    return receive(procedure);
   }
 
- private:
-  Client(Fd socket, Instant deadline, std::function<bool()> is_moot)
-      : socket_(std::move(socket)), deadline_(deadline), is_moot_(std::move(is_moot)) {}
+  // Returns the body of the next message, which has to be of that procedure.
+  Result<std::string> receive(Procedure procedure) {
+    std::string header = PF_TRY(read(kHeaderBytes));
+    uint32_t bytes = first_word_of(header);
+    if (bytes < kHeaderBytes || bytes > kMaxReplyBytes ||
+        first_word_of(header.substr(3 * kWordBytes)) != std::to_underlying(procedure)) {
+      return fail("its answer to call {} is malformed", std::to_underlying(procedure));
+    }
+    std::string body = PF_TRY(read(bytes - kHeaderBytes));
+    if (header.ends_with(word(0))) return body;
+    std::unexpected<Error> refusal =
+        fail("it refused call {}; its log says why", std::to_underlying(procedure));
+    if (procedure == Procedure::kGetJobInfo && first_word_of(body) == kUnsupportedError)
+      refusal.error().kind = Error::Kind::kRefused;
+    return refusal;
+  }
 
+  Fd release() { return std::move(socket_); }
+
+ private:
   Result<std::string> read(size_t bytes) {
     std::string data(bytes, '\0');
     for (size_t have = 0; have < bytes;) {
@@ -142,11 +171,25 @@ Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domai
   return uuid;
 }
 
-Result<std::string> ask_for_state(const std::filesystem::path& socket, std::string_view domain,
-                                  Duration patience = kPatienceForState) {
+Result<std::string> get_state(const std::filesystem::path& socket, std::string_view domain,
+                              Duration patience) {
   Client client = PF_TRY(Client::connect(socket, patience));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
   return client.call(Procedure::kGetState, found + word(0));
+}
+
+// A source that has lost track of a postcopy may call its dead copy running.
+ownership::DomainState state_in(const Result<std::string>& reply) {
+  using State = ownership::DomainState;
+  if (!reply) return reply.error().kind == Error::Kind::kPending ? State::kAway : State::kRefused;
+  auto is = [&](uint32_t state, uint32_t reason) { return *reply == word(state) + word(reason); };
+  if (is(kPaused, kForMigration) || is(kPaused, kForNoKnownReason)) return State::kPausedForMove;
+  if (is(kPaused, kForPostcopy) || is(kPaused, kForFailedPostcopy)) return State::kLeftInPostcopy;
+  uint32_t state = first_word_of(*reply);
+  if (is(kRunning, kInPostcopy) || is(kRunning, kInFailedPostcopy) || state < kRunning ||
+      state == kShuttingDown || state == kShutOff)
+    return State::kRefused;
+  return state == kRunning ? State::kRunning : State::kPaused;
 }
 
 // libvirt writes all sizes in KiB.
@@ -182,24 +225,34 @@ Result<> check_answers(const std::filesystem::path& socket) {
               socket.lexically_normal().native(), client.error().message);
 }
 
-Result<bool> ask_if_paused_by_move(const std::filesystem::path& socket, std::string_view domain) {
-  std::string state = PF_TRY(ask_for_state(socket, domain));
-  return state == word(kPaused) + word(kForMigration) ||
-         state == word(kPaused) + word(kForNoKnownReason);
+ownership::DomainState ask_for_state(const std::filesystem::path& socket, std::string_view domain) {
+  return state_in(get_state(socket, domain, kPatienceForState));
 }
 
-Result<bool> ask_if_paused(const std::filesystem::path& socket, std::string_view domain) {
-  return PF_TRY(ask_for_state(socket, domain)).starts_with(word(kPaused));
+ownership::DomainState glance_at_state(const std::filesystem::path& socket,
+                                       std::string_view domain) {
+  return state_in(get_state(socket, domain, kMoment));
 }
 
-Result<bool> glance_if_paused(const std::filesystem::path& socket, std::string_view domain) {
-  return PF_TRY(ask_for_state(socket, domain, kMoment)).starts_with(word(kPaused));
+Result<Fd> ask_for_events(const std::filesystem::path& socket) {
+  Client client = PF_TRY(Client::connect(socket, kPatienceForState));
+  PF_TRY(client.call(Procedure::kRegisterForEvents));
+  return client.release();
 }
 
-Result<bool> ask_if_left_in_postcopy(const std::filesystem::path& socket, std::string_view domain) {
-  std::string state = PF_TRY(ask_for_state(socket, domain));
-  return state == word(kPaused) + word(kForPostcopy) ||
-         state == word(kPaused) + word(kForFailedPostcopy);
+// It has the domain's name, UUID and number, then what has happened, and why.
+Result<std::optional<DomainStop>> read_event(Fd& connection) {
+  Client client(std::move(connection), now() + kPatienceForState);
+  std::string event = PF_TRY(client.receive(Procedure::kLifecycleEvent));
+  connection = client.release();
+  constexpr size_t kBytesAfterName = sizeof(Uuid) + 3 * kWordBytes;
+  if (event.size() < kWordBytes + kBytesAfterName) return fail("its event is malformed");
+  if (first_word_of(event.substr(event.size() - 2 * kWordBytes)) != kStoppedEvent)
+    return std::nullopt;
+  DomainStop stop{.domain = event.substr(kWordBytes, first_word_of(event)),
+                  .has_migrated = event.ends_with(word(kAsMigrated))};
+  std::memcpy(stop.uuid.data(), &event[event.size() - kBytesAfterName], sizeof(Uuid));
+  return stop;
 }
 
 Result<bool> ask_if_in_job(const std::filesystem::path& socket, std::string_view domain,

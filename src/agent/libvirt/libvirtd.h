@@ -4,11 +4,16 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "base/vm_spec.h"
+#include "core/ownership/domain_fate.h"
+#include "os/fd.h"
 
 namespace pageferry {
 
@@ -35,23 +40,30 @@ struct DomainMemory {
 // The same for its memory, with the DIMMs that it has now. This waits only a moment.
 Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
 
-// Whether it is only what a postcopy has left at its source. This waits for a second.
-Result<bool> ask_if_left_in_postcopy(const std::filesystem::path& socket, std::string_view domain);
-
-// The same for a migration that has paused it, and may have run it elsewhere.
-Result<bool> ask_if_paused_by_move(const std::filesystem::path& socket, std::string_view domain);
-
-// Or whether it is paused for any reason.
-Result<bool> ask_if_paused(const std::filesystem::path& socket, std::string_view domain);
+// This waits for a second.
+ownership::DomainState ask_for_state(const std::filesystem::path& socket, std::string_view domain);
 // The same, but it waits only a moment.
-Result<bool> glance_if_paused(const std::filesystem::path& socket, std::string_view domain);
+ownership::DomainState glance_at_state(const std::filesystem::path& socket,
+                                       std::string_view domain);
 
 // Whether it has a job such as a migration. libvirtd refuses to say during an incoming one, and
 // after a restart says nothing until it has dealt with the job that it found. This waits a few
-// seconds at most, or until `is_moot()` if that is set. kPending says that libvirtd is away, and
-// kNotFound that it has no socket.
+// seconds at most, or until `is_moot()` if that is set. kPending says that libvirtd is away,
+// kNotFound that it has no socket, and kRefused that the job is an incoming one.
 Result<bool> ask_if_in_job(const std::filesystem::path& socket, std::string_view domain,
                            const std::function<bool()>& is_moot);
+
+// A domain that libvirtd no longer runs.
+struct DomainStop {
+  std::string domain;
+  Uuid uuid{};
+  bool has_migrated = false;  // Its destination has told libvirtd that it has the domain.
+};
+
+// Returns a connection on which libvirtd tells of its domains from now on. It waits for a second.
+Result<Fd> ask_for_events(const std::filesystem::path& socket);
+// Call it when that is readable. Returns nothing for an event of another kind.
+Result<std::optional<DomainStop>> read_event(Fd& connection);
 
 // Fails if such a question could not be put.
 Result<> check_answers(const std::filesystem::path& socket);

@@ -5,6 +5,7 @@
 
 #include "agent/config/config.h"
 #include "agent/host/command.h"
+#include "agent/libvirt/attempts.h"
 #include "agent/libvirt/last_words.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
@@ -16,7 +17,10 @@
 namespace pageferry {
 namespace {
 
-constexpr Duration kBetweenQuestions = 200ms;
+using ownership::OrderVerdict;
+using ownership::Outcome;
+
+constexpr const char* kMovedByQemu = "QEMU's own migration moved it";
 
 // The host goes into an operator's script, and a planner or a client of the API chose it.
 Result<> validate_host(std::string_view host) {
@@ -26,35 +30,35 @@ Result<> validate_host(std::string_view host) {
   return fail(Error::Kind::kInvalid, "the destination is neither a host's name nor its address");
 }
 
-Result<bool> is_here(Domains& domains, const std::string& name) {
-  if (domains.is_left_in_postcopy(name)) {
-    return fail("libvirt.migrate_command has left the domain paused here, in a postcopy");
-  }
-  return std::ranges::count(PF_TRY(domains.list()), name, &v1::Vm::name) > 0;
-}
-
-// With --p2p, libvirtd carries on with a move whose virsh has died or has given up on it.
-bool may_yet_leave(Domains& domains, const OrderFile& file) {
-  const std::string& name = file.order().vm();
-  return is_here(domains, name).value_or(false) && domains.may_have_job(name, file.had_socket());
-}
-
-// A libvirtd that has restarted leaves a domain paused if it does not know what came of its move.
-Result<bool> has_stayed(Domains& domains, const OrderFile& file) {
-  const std::string& name = file.order().vm();
-  if (!PF_TRY(is_here(domains, name))) return false;
-  bool is_paused_anew = !file.was_paused() && domains.is_paused_by_move(name).value_or(false);
-  if (!is_paused_anew && !domains.is_paused_after_restart(name, file.order().started_unix_ms()))
-    return true;
-  return fail("libvirt.migrate_command has left the domain paused here, and it may run elsewhere");
+std::string reason_for(OrderVerdict verdict, const std::optional<std::string>& failure) {
+  if (!failure) return kMovedByQemu;
+  std::string what = *failure;
+  if (verdict == OrderVerdict::kLeftInPostcopy)
+    what = "has left the domain paused here, in a postcopy";
+  if (verdict == OrderVerdict::kLeftPaused)
+    what = "has left the domain paused here, and it may run elsewhere";
+  if (verdict == OrderVerdict::kUnanswered)
+    what = "may have left libvirtd moving the domain, which refuses to say. The command " + what;
+  return printable("libvirt.migrate_command " + what);
 }
 
 }  // namespace
 
+ownership::Transfer transfer_of(const v1::Migration& migration) {
+  using enum ownership::Transfer::Carrier;
+  return {.carrier = migration.mover() == v1::MOVER_QEMU   ? kQemu
+                     : migration.mover() == v1::MOVER_NONE ? kNobody
+                                                           : kPageferry,
+          .outcome = static_cast<Outcome>(migration.outcome()),
+          .shut_down = migration.shut_down(),
+          .had_blackout = migration.blackout_ms() > 0 || migration.blackout_is_unknown()};
+}
+
 Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, const v1::Vm& domain,
                                        const v1::MigrateRequest& request,
                                        std::shared_ptr<Domains> domains,
-                                       const std::filesystem::path& dir) {
+                                       const std::filesystem::path& dir,
+                                       std::function<void()> on_exit) {
   auto [address, port] = PF_TRY(parse_host_port(request.destination(), Config::Link().urgent_port));
   std::string peer = request.destination_name().empty() ? address : request.destination_name();
   PF_TRY(validate_host(address));
@@ -80,17 +84,20 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
   Fd lock;
   OrderFile file = PF_TRY(OrderFile::create(dir, order, lock));
   if (domains->has_socket()) file.note_socket();
-  if (domains->is_paused_by_move(domain.name()).value_or(false)) file.note_paused();
+  if (domains->state_of(domain) == ownership::DomainState::kPausedForMove) file.note_paused();
   std::vector<std::string> words = file.wrap(command, domains->file_of(domain));
-  auto on_exit = [errors, file, domains = std::move(domains),
-                  exit = move.exit_](std::optional<std::string> how) {
-    if (how) how = errors->added_to(*how);
-    while (how && may_yet_leave(*domains, file)) std::this_thread::sleep_for(kBetweenQuestions);
-    Exit judged = judge(how, has_stayed(*domains, file));
-    judged.may_have_failed = how.has_value();
-    judged.was_never_offered = file.has_moved();
-    close(file, judged);
-    exit->store(std::move(judged));
+  auto note_exit = [errors, vm = domain.name(), domains = std::move(domains), exit = move.exit_,
+                    on_exit = std::move(on_exit)](const std::optional<std::string>& how) {
+    if (how) {
+      exit->store(Exit{errors->added_to(*how), /*may_have_failed=*/true});
+    } else if (Result<std::vector<v1::Vm>> all = domains->list(); !all) {
+      exit->store(Exit{"succeeded, but the agent has failed at " + all.error().message});
+    } else if (std::ranges::count(*all, vm, &v1::Vm::name) > 0) {
+      exit->store(Exit{"succeeded, but left the domain here: it must wait"});
+    } else {
+      exit->store(Exit{});
+    }
+    on_exit();
   };
   Result<> started =
       start_command({.words = std::move(words),
@@ -99,7 +106,7 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
                      .errors = &errors->fd(),
                      .input = &lock,
                      .on_start = [&](pid_t process) { file.note_process(process); }},
-                    std::move(on_exit));
+                    std::move(note_exit));
   if (!started) {
     file.remove();
     return fail(Error::Kind::kRefused, "{}; check libvirt.migrate_command",
@@ -110,127 +117,100 @@ Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, con
   return move;
 }
 
-OrderedMove OrderedMove::adopt(OrderFile file, std::shared_ptr<Domains> domains) {
+OrderedMove OrderedMove::adopt(OrderFile file) {
   OrderedMove move;
   move.order_ = file.order();
   move.is_redirected_ = file.was_redirected();
-  move.exit_ = std::make_shared<Synchronized<std::optional<Exit>>>();
   if (std::optional<int64_t> ended = file.ended_unix_ms()) {
     std::optional<OrderFile::Doubt> doubt = file.doubt();
-    move.exit_->store(doubt
-                          ? Exit{*ended, v1::OUTCOME_UNKNOWN, doubt->reason, doubt->may_have_failed}
-                          : moved_by_qemu(*ended));
+    move.ending_ = {.unix_ms = *ended,
+                    .outcome = doubt ? Outcome::kUnknown : Outcome::kCompleted,
+                    .reason = doubt ? doubt->reason : kMovedByQemu,
+                    .may_have_failed = doubt && doubt->may_have_failed,
+                    .was_never_offered = !doubt};
   }
   move.file_ = std::move(file);
-  move.domains_ = std::move(domains);
-  std::ignore = move.exit();  // One that has ended did not lead to what begins from now on.
   return move;
 }
 
 std::optional<OrderedMove::Exit> OrderedMove::exit() const {
-  return exit_->with([&](std::optional<Exit>& exit) {
-    if (!exit && domains_ && !file_.may_be_running()) {
-      exit = judge_adopted();
-      close(file_, *exit);
-    }
-    return exit;
-  });
+  if (exit_) return exit_->load();
+  if (file_.may_be_running()) return std::nullopt;
+  if (file_.has_moved()) return Exit{};
+  return Exit{"ended after the agent that started it", !file_.has_succeeded()};
 }
 
-OrderedMove::Exit OrderedMove::judge_adopted() const {
-  if (file_.has_moved()) return moved_by_qemu(unix_ms());
-  Exit judged =
-      judge("ended after the agent that started it",
-            may_yet_leave(*domains_, file_)
-                ? fail("libvirt.migrate_command has ended, but libvirt's job may not have")
-                : has_stayed(*domains_, file_));
-  judged.may_have_failed = !file_.has_succeeded();
-  return judged;
-}
-
-OrderedMove::Exit OrderedMove::moved_by_qemu(int64_t unix_ms) {
-  return {.unix_ms = unix_ms,
-          .outcome = v1::OUTCOME_COMPLETED,
-          .reason = "QEMU's own migration moved it",
-          .was_never_offered = true};
-}
-
-void OrderedMove::close(const OrderFile& file, const Exit& exit) {
-  if (exit.outcome == v1::OUTCOME_UNKNOWN)
-    return file.keep_as_unknown(exit.unix_ms, {exit.reason, exit.may_have_failed});
-  if (exit.outcome == v1::OUTCOME_COMPLETED && file.has_moved())
-    return file.keep_as_moved(exit.unix_ms);
-  file.remove();
-  file.forget();
-}
-
-OrderedMove::Exit OrderedMove::judge(const std::optional<std::string>& failure,
-                                     Result<bool> is_here) {
-  if (!is_here) return {unix_ms(), v1::OUTCOME_UNKNOWN, is_here.error().message};
-  if (!failure && !*is_here) return moved_by_qemu(unix_ms());
-  return {unix_ms(), *is_here ? v1::OUTCOME_FAILED : v1::OUTCOME_UNKNOWN,
-          printable("libvirt.migrate_command " +
-                    failure.value_or("succeeded, but left the domain here: it must wait"))};
+void OrderedMove::close(const Exit& exit, OrderVerdict verdict) {
+  const Ending ending{.unix_ms = unix_ms(),
+                      .outcome = outcome_of(verdict),
+                      .reason = reason_for(verdict, exit.failure),
+                      .may_have_failed = exit.may_have_failed,
+                      .was_never_offered = file_.has_moved()};
+  ending_ = ending;
+  if (ending.outcome == Outcome::kUnknown)
+    return file_.keep_as_unknown(ending.unix_ms, {ending.reason, ending.may_have_failed});
+  if (ending.outcome == Outcome::kCompleted && ending.was_never_offered)
+    return file_.keep_as_moved(ending.unix_ms);
+  file_.remove();
+  file_.forget();
 }
 
 bool OrderedMove::led_to(const v1::Migration& migration) const {
-  std::optional<Exit> exit = this->exit();
   return migration.role() == v1::ROLE_SOURCE && migration.vm() == vm() &&
          migration.started_unix_ms() >= order_.started_unix_ms() &&
-         (!exit || migration.started_unix_ms() <= exit->unix_ms);
+         (!ending_ || migration.started_unix_ms() <= ending_->unix_ms);
 }
 
-v1::Migration OrderedMove::status(const v1::Migration* ours) const {
-  std::optional<Exit> exit = this->exit();
-  v1::Migration status = ours != nullptr ? *ours : order_;
-  if (ours == nullptr) {
+ownership::Order OrderedMove::evidence() const {
+  if (!ending_) return {};
+  return {.verdict = ending_->outcome, .was_never_offered = ending_->was_never_offered};
+}
+
+v1::Migration OrderedMove::status(const v1::Migration* latest, bool is_carried) const {
+  ownership::DomainEvidence records{.order = evidence()};
+  if (latest != nullptr) records.transfer = transfer_of(*latest);
+  const auto outcome = static_cast<v1::Outcome>(fate_of(records).outcome);
+
+  v1::Migration status = latest != nullptr ? *latest : order_;
+  if (latest == nullptr) status.set_mover(v1::MOVER_NONE);
+  if (!is_carried) {
+    status.set_id(id());
     status.set_managed(true);
-    status.set_mover(v1::MOVER_NONE);
+    status.set_started_unix_ms(order_.started_unix_ms());
+    status.set_memory_bytes(order_.memory_bytes());
   }
   bool has_moved = status.outcome() == v1::OUTCOME_COMPLETED;
   // The command may have failed because somebody else was moving the domain, to another host.
-  bool is_overtaken = has_moved && exit && exit->may_have_failed;
+  bool is_overtaken = has_moved && ending_ && ending_->may_have_failed;
   if (!is_overtaken && !is_redirected_) status.set_peer(order_.peer());
-  if (ours != nullptr && ours->outcome() == v1::OUTCOME_UNSPECIFIED) return status;
-  if (ours != nullptr && exit && (has_moved || exit->outcome == v1::OUTCOME_FAILED)) return status;
-  if (status.outcome() == v1::OUTCOME_LOST || status.shut_down()) return status;
-  // libvirt is done with a paused domain before the agents have handed it over.
-  bool is_unproven = exit && exit->outcome == v1::OUTCOME_COMPLETED && !exit->was_never_offered;
-  if (status.outcome() == v1::OUTCOME_UNKNOWN && is_unproven) return status;
-
-  if (!has_moved) {
+  bool is_as_told = latest != nullptr && outcome == latest->outcome();
+  if (!is_carried || (!is_as_told && !has_moved)) {
     status.set_total_s(
-        static_cast<double>((exit ? exit->unix_ms : unix_ms()) - order_.started_unix_ms()) / 1e3);
+        seconds_between(order_.started_unix_ms(), ending_ ? ending_->unix_ms : unix_ms()));
   }
-  if (!exit) {
+  if (is_as_told && (is_carried || !ending_ || status.shut_down())) return status;
+
+  status.set_outcome(outcome);
+  if (!ending_) {
     status.set_phase(status.postcopy_s() > 0 ? v1::PHASE_POSTCOPY
                      : has_moved             ? v1::PHASE_HANDOVER
                                              : v1::PHASE_PREPARE);
-    status.clear_outcome();
+    status.clear_shut_down();
     status.set_waiting_for("libvirt");
     return status;
   }
   status.set_phase(v1::PHASE_ENDED);
-  status.set_outcome(exit->outcome);
-  status.set_reason(exit->reason);
-  if (exit->outcome == v1::OUTCOME_COMPLETED) status.set_progress(1);
-  if (exit->outcome == v1::OUTCOME_COMPLETED && ours == nullptr) status.set_mover(v1::MOVER_QEMU);
-  return status;
-}
-
-// The command has the last word on where the domain is, and QEMU on why.
-v1::Migration OrderedMove::status_with(const v1::Migration& attempt) const {
-  v1::Migration status = this->status(nullptr);
-  if (status.mover() == v1::MOVER_NONE) status.set_mover(attempt.mover());
-  status.set_mover_reason(attempt.mover_reason());
-  if (attempt.shut_down() && status.outcome() == v1::OUTCOME_UNKNOWN) {
-    status.set_outcome(v1::OUTCOME_CANCELLED);
-    status.set_shut_down(true);
-    status.clear_reason();
+  status.clear_waiting_for();
+  // QEMU knows better than the command why a move has failed.
+  if (!is_as_told || outcome != v1::OUTCOME_FAILED || status.reason().empty())
+    status.set_reason(ending_->reason);
+  if (outcome == v1::OUTCOME_UNKNOWN && ending_->outcome == Outcome::kCompleted)
+    status.set_reason("libvirt.migrate_command succeeded, but no destination has confirmed that");
+  if (outcome == v1::OUTCOME_COMPLETED) {
+    status.set_progress(1);
+    status.clear_progress_is_unknown();
+    if (!is_carried) status.set_mover(v1::MOVER_QEMU);
   }
-  bool both_failed =
-      status.outcome() == v1::OUTCOME_FAILED && attempt.outcome() == status.outcome();
-  if (both_failed && !attempt.reason().empty()) status.set_reason(attempt.reason());
   return status;
 }
 

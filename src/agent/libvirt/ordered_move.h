@@ -13,21 +13,27 @@
 
 namespace pageferry {
 
+ownership::Transfer transfer_of(const v1::Migration& migration);
+
 // One run of `libvirt.migrate_command`. libvirt then has pageferry or QEMU move the memory, so a
-// migration of the agent's own may come of it or not. Any thread may use it.
+// migration of the agent's own may come of it or not. It is open until close(), which does not
+// change its copies.
 class OrderedMove {
  public:
-  // `domains` tells whether the domain is still here when the command exits. `dir` gets its file.
+  // `domains` tells whether the domain is still here when the command exits, and `on_exit` is
+  // called after that. `dir` gets its file.
   static Result<OrderedMove> start(std::span<const std::string> command, const v1::Vm& domain,
                                    const v1::MigrateRequest& request,
                                    std::shared_ptr<Domains> domains,
-                                   const std::filesystem::path& dir);
+                                   const std::filesystem::path& dir, std::function<void()> on_exit);
   // Follows one that an earlier agent started. Only its file can tell that it has succeeded.
-  static OrderedMove adopt(OrderFile file, std::shared_ptr<Domains> domains);
+  static OrderedMove adopt(OrderFile file);
 
   const std::string& id() const { return order_.id(); }
   const std::string& vm() const { return order_.vm(); }
-  bool is_running() const { return !exit(); }
+  const OrderFile& file() const { return file_; }
+  bool was_adopted() const { return !exit_; }
+  bool is_open() const { return !ending_; }
   // For one that has ended, and that the next agent need not know of.
   void forget() const { file_.forget(); }
 
@@ -37,34 +43,35 @@ class OrderedMove {
     file_.note_redirected();
   }
 
-  // Whether that migration of the domain began while the command ran.
+  struct Exit {
+    std::optional<std::string> failure;  // Nothing if it has succeeded, with the domain gone.
+    bool may_have_failed = false;        // By its exit status.
+  };
+  // Nothing while the command may be running.
+  std::optional<Exit> exit() const;
+  void close(const Exit& exit, ownership::OrderVerdict verdict);
+
+  // Whether that migration of the domain began while this was open.
   bool led_to(const v1::Migration& migration) const;
-  // Tells of the move as one migration: the one that it led to, or else one with this move's id.
-  // That does not end before the command has, since libvirt may still go on with QEMU's own.
-  v1::Migration status(const v1::Migration* ours) const;
-  // For one that has led only to one of Attempts.
-  v1::Migration status_with(const v1::Migration& attempt) const;
+  ownership::Order evidence() const;
+  // Tells of the move as one migration, given the latest that it has led to, if any. It has the id
+  // of the agent's own if that `is_carried`, and else this move's.
+  v1::Migration status(const v1::Migration* latest = nullptr, bool is_carried = false) const;
 
  private:
-  struct Exit {
+  struct Ending {
     int64_t unix_ms = 0;
-    v1::Outcome outcome = v1::OUTCOME_UNSPECIFIED;
+    ownership::Outcome outcome = ownership::Outcome::kNone;
     std::string reason;
     bool may_have_failed = false;    // The command.
     bool was_never_offered = false;  // Only for a domain that has moved.
   };
 
-  static Exit judge(const std::optional<std::string>& failure, Result<bool> is_here);
-  static Exit moved_by_qemu(int64_t unix_ms);
-  static void close(const OrderFile& file, const Exit& exit);
-  Exit judge_adopted() const;
-  std::optional<Exit> exit() const;
-
   v1::Migration order_;
-  std::shared_ptr<Synchronized<std::optional<Exit>>> exit_;
+  std::shared_ptr<Synchronized<std::optional<Exit>>> exit_;  // Null if it was adopted.
+  std::optional<Ending> ending_;
   bool is_redirected_ = false;
   OrderFile file_;
-  std::shared_ptr<Domains> domains_;  // Only if it was adopted.
 };
 
 }  // namespace pageferry

@@ -124,6 +124,8 @@ void Uplink::report() {
   v1::Report report;
   // In this order, a VM that arrives meanwhile is in at least one of the two lists.
   std::vector<v1::Migration> migrations = control_.migrations();
+  add_attempts(migrations);
+  hold_back_pauses(migrations);
   std::vector<v1::Vm> vms = control_.vms();
   end_orphans(migrations, vms);
   for (v1::Vm& vm : vms) note_if_left_paused(vm, migrations);
@@ -149,6 +151,36 @@ void Uplink::report() {
   session_.report_due = written + kReportInterval;
   session_.last_news = std::move(news);
   call_->send(std::move(report));
+}
+
+// A drain answers for whatever leaves its host. One that has left the domain as it was matters only
+// to a planner that saw it begin, and may have been counted as an order of an earlier agent.
+void Uplink::add_attempts(std::vector<v1::Migration>& migrations) {
+  std::vector<v1::Migration> attempts = control_.attempts();
+  std::erase_if(attempts, [&](const v1::Migration& m) {
+    bool has_stayed = m.outcome() == v1::OUTCOME_FAILED || m.outcome() == v1::OUTCOME_CANCELLED;
+    return has_stayed && m.guest() != v1::GUEST_PAUSED_BY_MOVE && !under_way_.contains(m.id());
+  });
+  for (v1::Migration& attempt : attempts) {
+    auto later = std::ranges::find_if(migrations, [&](const v1::Migration& m) {
+      return m.started_unix_ms() > attempt.started_unix_ms();
+    });
+    migrations.insert(later, std::move(attempt));
+  }
+}
+
+// A planner judges each ending once. So one waits until libvirt has run the domain again, or has
+// had its time to.
+void Uplink::hold_back_pauses(std::span<v1::Migration> migrations) {
+  const std::set<std::string> were_held = std::exchange(held_back_, {});
+  for (v1::Migration& m : migrations) {
+    // Its QEMU has gone first.
+    if (were_held.contains(m.id()) && m.guest() == v1::GUEST_UNSPECIFIED) m.set_still_paused(true);
+    if (m.guest() != v1::GUEST_PAUSED_BY_MOVE || m.still_paused()) continue;
+    held_back_.insert(m.id());
+    m.set_phase(v1::PHASE_HANDOVER);
+    m.clear_outcome();
+  }
 }
 
 // A disk that was full or is old can tell of a migration whose VMM has long gone. Once every living

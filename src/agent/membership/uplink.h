@@ -51,6 +51,8 @@ class Uplink {
   void obey(const v1::Orders& orders, Instant answered);
   void set_closed(bool closed);
   void report();
+  void add_attempts(std::vector<v1::Migration>& migrations);
+  void hold_back_pauses(std::span<v1::Migration> migrations);
   void end_orphans(std::span<v1::Migration> migrations, std::span<const v1::Vm> vms);
   void follow_new_ids(std::span<const v1::Migration> all);
   void add_migrations(std::vector<v1::Migration> all, v1::Report& report);
@@ -71,6 +73,7 @@ class Uplink {
   // The migrations whose endings are yet to be reported: each one's VM, by its id.
   std::map<std::string, std::string> under_way_;
   std::map<std::string, v1::Outcome> ended_;  // Those that had ended by the last look, by id.
+  std::set<std::string> held_back_;
   std::set<std::string> orphans_;  // The ids of those that only the disk tells of, and no VMM will.
   std::vector<v1::Migration> not_started_;
   Instant open_until_;

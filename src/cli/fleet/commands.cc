@@ -37,6 +37,11 @@ bool is_unknown(const v1::HostStatus& host) {
   return host.state() == v1::HostStatus::STATE_REBOOTING && host.silent();
 }
 
+// A rollout's turn or a grant keeps the host's state as it was, but no loss is listed any longer.
+bool was_called_off(const v1::HostStatus& host) {
+  return (host.has_drain() && !host.drain()) || (host.has_cordoned() && !host.cordoned());
+}
+
 bool goes_on(const v1::HostStatus& host) {
   bool has_failed = !host.losses().empty() && (host.vms() == 0 || has_homeless(host));
   return host.state() == v1::HostStatus::STATE_DRAINING && !host.overdue() && !has_failed;
@@ -49,7 +54,7 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
   std::string trouble;
   Instant answered = now();
   Instant deadline = options.fleet.deadline > 0s ? now() + options.fleet.deadline : kNever;
-  while (goes_on(host) || (is_unknown(host) && now() < deadline)) {
+  while (!was_called_off(host) && (goes_on(host) || (is_unknown(host) && now() < deadline))) {
     options.json ? print(json_line(host)) : live.show(trouble + describe(host));
     if (interrupted_within(kWatchInterval)) {
       return give_up(kInterrupted,
@@ -128,13 +133,14 @@ Exit drain(const Options& options) {
     return give_up(kNotDrained, "the drain has {}. It says so until `pageferry uncordon {}`",
                    is_all_there ? "left a VM stopped" : "lost a VM, or may have", host.name());
   }
-  if (host.overdue() || is_unknown(host)) {
+  if (!was_called_off(host) && (host.overdue() || is_unknown(host))) {
     return give_up(kNotDrained, "the deadline has passed, and the drain goes on");
   }
   bool is_empty = host.state() == v1::HostStatus::STATE_DRAINED ||
                   (host.state() == v1::HostStatus::STATE_REBOOTING && host.vms() == 0 &&
                    host.unaccounted().empty());
-  if (!is_empty) return give_up(kNotDrained, "somebody has uncordoned {}", host.name());
+  if (!is_empty || was_called_off(host))
+    return give_up(kNotDrained, "somebody has uncordoned {}", host.name());
   return kOk;
 }
 

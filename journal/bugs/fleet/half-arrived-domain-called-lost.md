@@ -1,0 +1,13 @@
+# A drain said "may have been lost" of a domain that never ran on its host
+
+**Fixed.** Cost: each order that is refused meanwhile counts as a failed move of a rollout.
+
+Found by an independent tester.
+
+**How it showed.** A host was drained while QEMU's own migration was bringing it a domain. The planner ordered that copy on. The first move was aborted, and the drain exited with 13.
+
+**Cause.** The agent took the order, and could not explain why the domain had then gone.
+
+**Fix.** It refuses an order while libvirtd has an incoming job for the domain.
+
+**Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
