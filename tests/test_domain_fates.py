@@ -240,6 +240,7 @@ def test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits
     await_precopy(alpha)
     alpha.virsh("domjobabort", "db1")
     runs_on(alpha)
+    assert alpha.agent.wait("db1", lambda now: now.waiting_for == "libvirt").phase == "precopy"
     alpha.virsh("destroy", "db1")
     cue.touch()
     assert alpha.agent.wait("db1").outcome == "cancelled"

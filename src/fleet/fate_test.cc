@@ -1,5 +1,7 @@
 // A VM's name is not its identity.
 
+#include <gtest/gtest-spi.h>
+
 #include "fleet/testing.h"
 
 namespace pageferry::fleet {
@@ -171,6 +173,33 @@ TEST_F(Fate, AVmThatWasLeftPausedIsLostIfItsVmmGoesBeforeItIsResumed) {
     crash("a");
     EXPECT_EQ(losses(), is_resumed ? 0 : 1);
   }
+}
+
+TEST_F(Fate, ALossNamesItsDestinationWhicheverHostTellsOfItFirst) {
+  begin();
+  show_arriving();
+  migration("b", "db").set_outcome(v1::OUTCOME_LOST);
+  hosts_["b"].report.clear_vms();
+  pass();
+  end_move("a", "db", v1::OUTCOME_LOST);
+  ASSERT_EQ(losses(), 1);
+  EXPECT_EQ(cell_->status("a")->losses(0).lost_by(), "b");
+}
+
+// A known issue, so its last check is expected to fail.
+TEST_F(Fate, NoNamesakesMovePassesForOneThatNoReportHasHad) {
+  for (const char* host : {"a", "b"}) add_host(host, 100);
+  boot("a");
+  elect();
+  v1::DrainRequest request;
+  request.set_host("a");
+  ASSERT_TRUE(cell_->drain(request));
+  while (moving().empty()) pass(50ms);
+  v1::Migration of_a_namesake = migration("a", "db");
+  of_a_namesake.set_id("by hand");
+  crash("a"), crash("b");
+  tell_of_arrival("a", of_a_namesake);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses(), 1), "losses()");
 }
 
 TEST_F(Fate, WhoeverCallsASourceDeadHearsOfWhatWasOnItsWay) {

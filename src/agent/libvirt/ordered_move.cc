@@ -195,6 +195,9 @@ v1::Migration OrderedMove::status(const v1::Migration* latest, bool is_carried) 
     status.set_phase(status.postcopy_s() > 0 ? v1::PHASE_POSTCOPY
                      : has_moved             ? v1::PHASE_HANDOVER
                                              : v1::PHASE_PREPARE);
+    // A try that has failed does not fall back behind the phase that it had reached.
+    if (is_carried && status.phase() == v1::PHASE_PREPARE)
+      status.set_phase(transfer_of(status).had_blackout ? v1::PHASE_HANDOVER : v1::PHASE_PRECOPY);
     status.clear_shut_down();
     status.set_waiting_for("libvirt");
     return status;
