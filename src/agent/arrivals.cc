@@ -78,9 +78,11 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
   });
 }
 
-wire::Frame Arrivals::answer_dry_run(const wire::Hello& hello, const std::string& peer) {
+std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
+                                                    const std::string& peer) {
   Result<wire::Prospect> known = prospect_for(host_, hello, peer);
-  if (!known) return reject(known.error().kind != Error::Kind::kNotFound, known.error().message);
+  if (!known && known.error().kind == Error::Kind::kNotFound) return std::nullopt;
+  if (!known) return reject(true, known.error().message);
   wire::Prospect prospect = *std::move(known);
   auto runs_in_postcopy = [&](const auto& migration) {
     return migration->vm_name() == hello.vm.view() &&

@@ -25,7 +25,7 @@ class Arrivals {
     Error why;
   };
 
-  wire::Frame answer_dry_run(const wire::Hello& hello, const std::string& peer);
+  std::optional<wire::Frame> answer_dry_run(const wire::Hello& hello, const std::string& peer);
   Result<> check_room_for(std::string_view peer);
   Result<> check_headroom_for(MigrationId id, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,

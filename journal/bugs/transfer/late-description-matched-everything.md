@@ -8,7 +8,9 @@ Found by an independent tester of the C API. The dry run's form had been seen be
 
 **Cause.** The agent waited a second for `describe`, and then went by the last answer, of which there was none. The question also queued behind `Begin`, which maps all memory.
 
-**Fix.** An unanswered question is unknown. The source asks before `Begin`, and calls no destination until it knows. A destination waits for its VMM. It answers a dry run on the thread that serves all callers, so there it says "not yet", and the source asks again for 10 s.
+**Fix.** An unanswered question is unknown. The source asks before `Begin`, and calls no destination until it knows. A destination waits for its VMM. It answers a dry run on the thread that serves all callers, so it sets that caller aside meanwhile.
+
+**Failed attempt.** At first it turned the dry run away, and the source asked again. A released source does not, which a whole run showed.
 
 Asking each VMM as it attaches would have kept the old rule, but goes by a description from before a device was plugged in.
 

@@ -41,8 +41,6 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
     return Inquiry{*prospect, now() - asked};
   }
   const auto* reject = std::get_if<wire::Reject>(answer);
-  if (reject != nullptr && !reject->for_good)
-    return fail(Error::Kind::kNotFound, "{}", reject->reason.view());
   if (reject != nullptr) return fail("{}", reject->reason.view());
   return fail("its agent sent a frame that is out of place");
 }
@@ -132,10 +130,9 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
                     .traits = traits.text(),
                     .purpose = wire::Purpose::kDryRun};
   Result<Inquiry> urgent = ask(host, record, Channel::kUrgent, hello, rest);
-  if (!urgent)
-    return fail(urgent.error().kind, "asking on its urgent port: {}", urgent.error().message);
+  if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
-  if (!bulk) return fail(bulk.error().kind, "asking on its bulk port: {}", bulk.error().message);
+  if (!bulk) return fail("asking on its bulk port: {}", bulk.error().message);
   urgent->round_trip = std::min(urgent->round_trip, bulk->round_trip);
   return urgent;
 }

@@ -33,7 +33,7 @@ void Acceptor::run() {
     Instant deadline = kNever;
     for (Caller& caller : callers_) {
       events.push_back(caller.connection->stream().poll_request());
-      deadline = std::min(deadline, caller.deadline);
+      deadline = std::min(deadline, caller.hello ? now() + 5ms : caller.deadline);
     }
     for (const Listener& listener : listeners_) events.push_back({listener.fd(), POLLIN});
     events.push_back(member.poll_request());
@@ -45,7 +45,7 @@ void Acceptor::run() {
     const Instant polled = now();
     callers_.remove_if([&](Caller& caller) {
       bool late = polled >= caller.deadline;
-      if ((event++)->revents == 0) return late;
+      if ((event++)->revents == 0 && !caller.hello) return late;
       if (attend(caller)) return true;
       // The time for which we keep a caller waiting is not held against it.
       caller.deadline += now() - polled;
@@ -100,15 +100,21 @@ Result<bool> Acceptor::advance(Caller& caller) {
   if (!caller.authenticated && !PF_TRY(stream.handshake())) return false;
   caller.authenticated = true;
 
-  const wire::Frame* frame = PF_TRY(caller.connection->receive());
-  if (frame == nullptr) return false;
-  const auto* hello = std::get_if<wire::Hello>(frame);
-  if (hello == nullptr) return fail("the first frame is not a hello");
+  if (!caller.hello) {
+    const wire::Frame* frame = PF_TRY(caller.connection->receive());
+    if (frame == nullptr) return false;
+    const auto* hello = std::get_if<wire::Hello>(frame);
+    if (hello == nullptr) return fail("the first frame is not a hello");
+    caller.hello = *hello;
+  } else if (PF_TRY(caller.connection->receive()) != nullptr) {
+    return fail("a frame has followed its hello unasked");
+  }
 
-  Greeted greeted{std::move(caller.connection), *hello};
+  Greeted greeted{std::move(caller.connection), *caller.hello};
   std::optional<wire::Frame> answer = route_(greeted);
-  if (!answer) return true;
   caller.connection = std::move(greeted.connection);
+  if (!answer) return !caller.connection;
+  caller.hello.reset();
   caller.answered = true;
   PF_TRY(caller.connection->send(*answer));
   return stream.finish().value_or(true);

@@ -16,6 +16,7 @@ namespace pageferry {
 class Acceptor {
  public:
   // Takes the connection and returns nothing, or leaves it and returns a last frame for the peer.
+  // If it leaves it and returns nothing, it is asked again shortly.
   using Route = std::function<std::optional<wire::Frame>(Greeted& greeted)>;
 
   Acceptor(const Host& host, Route route, std::vector<Listener> listeners);
@@ -27,6 +28,7 @@ class Acceptor {
     Instant deadline;
     bool authenticated = false;
     bool answered = false;
+    std::optional<wire::Hello> hello;  // One that has yet to be routed.
   };
 
   void run();
