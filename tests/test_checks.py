@@ -147,9 +147,10 @@ def test_idle_jobs_take_seats_for_their_threads():
     [
         ("while :; do :; done", 1, None),
         ("sleep 600", 1, None),
+        ("while :; do sleep 0.2; done", 8, None),
         ("timeout 4 sh -c 'while :; do :; done'; exit 7", 100, 7),
     ],
-    ids=["spins", "sleeps", "gets a hundredth of its cores"],
+    ids=["spins", "sleeps", "polls", "gets a hundredth of its cores"],
 )
 def test_idle_work_is_ended_by_its_own_time(script, width, code):
     program = "import subprocess, sys; from checks.family import Family; "

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 _PR_SET_CHILD_SUBREAPER = 36
 _SAMPLE_EVERY_S = 1.0
+_TICKS_OF_POLLING = 5  # In one sample, of a job that only waits.
 
 
 class Ending(NamedTuple):
@@ -98,12 +99,12 @@ class Family:
         return sorted(names.values())
 
     def _sample(self) -> None:
-        before, wants_a_core = dict(self._ticks), False
+        before, wants_a_core = sum(self._ticks.values()), False
         for pid in _descendants(os.getpid()):
             if fields := _read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split():
                 self._ticks[pid] = int(fields[11]) + int(fields[12])
                 wants_a_core |= fields[0] == "R"
-        if self._ticks == before and not wants_a_core:
+        if sum(self._ticks.values()) - before <= _TICKS_OF_POLLING and not wants_a_core:
             self._asleep_s += _SAMPLE_EVERY_S
 
     def _cpu_seconds(self) -> float:
