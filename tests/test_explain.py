@@ -60,11 +60,13 @@ def call_for_debrief(staged, settings, **fields):
     )
 
 
-def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, a, b):
+@pytest.mark.parametrize("is_held", [False, True])
+def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, a, b, is_held):
     with Staged(rig, a, b, SMALL_STORM) as staged:
         # A VM that is loaded within migration.max_blackout waits for memory, and not for its load.
-        staged.reach("load")
-        a.wait(staged.id, lambda now: now.blackout_ms > 100)
+        if is_held:
+            staged.reach("load")
+            a.wait(staged.id, lambda now: now.blackout_ms > 100)
         staged.reach("postcopy")
         wait_until(lambda: len(staged.relay.requested()) >= 10, "vCPUs to ask for ten pages")
         for host in (a, b):
@@ -75,7 +77,7 @@ def test_both_hosts_give_the_same_explanation_and_still_do_after_a_restart(rig, 
 
     assert told["missing"] == []
     assert len(told["slow_faults"]) == 10
-    assert "vmm_load" in {step["cause"] for step in told["blackout"]["parts"]}
+    assert not is_held or "vmm_load" in {step["cause"] for step in told["blackout"]["parts"]}
     assert "busy" in {part["cause"] for part in told["link_before_pause"]["parts"]}
     assert [run["decision"] for run in told["passes"]] == ["fixed_count"]
     for host in (a, b):

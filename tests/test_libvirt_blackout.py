@@ -12,6 +12,7 @@ from known import known_issue, the_known_issue
 from libvirt import Move
 from libvirt.host import QEMU_UID
 from rig import wait_until
+from test_fence import ATTRIBUTE
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer
 from test_libvirt_handover import let_it_claim, runs_on
 from test_libvirt_last_steps import await_virsh
@@ -82,14 +83,22 @@ def offered_with_an_image_that_libvirt_labels(cloud):
     return held_at_the_offer(domain, alpha, beta), alpha, beta, image
 
 
-def test_a_domain_that_cannot_have_its_image_is_said_to_have_arrived_stopped(newer_cloud):
+@pytest.mark.parametrize("has_mark", [False, True])
+def test_a_domain_that_cannot_have_its_image_is_not_said_to_run(newer_cloud, has_mark):
+    """It has arrived stopped, or its move waits until the fence can write its mark."""
     move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(newer_cloud)
     await_virsh(beta)
+    if not has_mark:
+        os.removexattr(image, ATTRIBUTE)
     alpha.kill_qemu("db1")
     wait_until(lambda: image.stat().st_uid != QEMU_UID, "libvirt to give the image back")
     beta.signal_libvirtd(signal.SIGCONT)
-    alpha.agent.wait("db1")
-    assert alpha.agent.cli("status", "db1", "--watch").returncode == 17
+    if has_mark:
+        wait_until(lambda: beta.domain_log("db1").count("cannot be written") > 6, "seven tries")
+        assert not alpha.agent.status("db1").outcome and beta.agent.status("db1").waiting_for
+    else:
+        alpha.agent.wait("db1")
+        assert alpha.agent.cli("status", "db1", "--watch").returncode == 17
     os.chown(image, QEMU_UID, -1)
     runs_on(beta)
     move.domain.audit()

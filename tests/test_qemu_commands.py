@@ -322,7 +322,8 @@ def test_nor_to_one_that_has_opened_a_base_before_a_commit_grew_it(rig, a, b, qe
         a.switch_over("db1")
         assert finish(a, b) == "failed" and "the size of the disk" in arriving.log.read_text()
     else:
-        assert move(a, b) == "failed" and "the size of the disk" in a.status("db1").reason
+        refused = a.wait(a.migrate("db1", b).id)
+        assert refused.outcome == "failed" and "the size of the disk" in refused.reason
         arriving.process.kill()
         wait_until(lambda: not b.vms(), "that QEMU to go")
     Counting(rig, b, qemu, *drive(base), incoming=True)

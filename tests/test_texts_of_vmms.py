@@ -2,6 +2,7 @@
 
 from fake_vmm import FakeVmm
 from rig.units import MiB
+from test_fence import why_no_fence
 
 
 def test_a_trait_that_reads_like_an_ending_is_none(a, b):
@@ -14,3 +15,8 @@ def test_a_trait_that_reads_like_an_ending_is_none(a, b):
     for host in (a, b):
         ended = host.wait("fake")
         assert ended.outcome == "failed" and not ended.arrived_stopped
+
+
+def test_one_that_tells_of_no_fence_is_listed_without(a):
+    assert FakeVmm(bytes(MiB)).attach(a)
+    assert "has not told of one" in why_no_fence(a, "fake")

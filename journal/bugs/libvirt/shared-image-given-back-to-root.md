@@ -15,4 +15,4 @@ The success was told because under libvirt the adapter's resume did nothing, and
 
 **What is left.** Code in QEMU cannot change a file's owner. A source that did not quit would be left for `virsh destroy`, which is no ending as migrated either. No cure was tried.
 
-**Tests.** `test_a_domain_that_cannot_have_its_image_is_said_to_have_arrived_stopped`, and `test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step`, which is expected to fail.
+**Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run`, and `test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step`, which is expected to fail.
