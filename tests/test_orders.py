@@ -376,6 +376,7 @@ def test_abandon_is_refused_while_the_vmm_lives_and_calls_a_former_socket(rig, a
 @pytest.mark.parametrize(
     "order", [("abandon", "--yes"), ("take-back", "--destination-is-powered-off")]
 )
+@pytest.mark.own_cores  # The 3 s also run while the move is staged.
 def test_no_vm_is_given_up_while_its_destination_answers_and_its_vmm_lives(rig, b, order, disk):
     a = rig.host("a", {"migration.peer_timeout": "3s"})
     with Staged(rig, a, b, SMALL_STORM) as move:
