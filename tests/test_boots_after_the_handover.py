@@ -138,8 +138,9 @@ def test_or_once_the_destination_has_failed_to_run_it(rig, a, b):
         kill(move.arriving, b)
         move.go_on()
         await_the_question(move)
-        assert_runs_on(boot(rig, move, a))
+        a.abandon(move.id)
         assert a.wait(move.id).outcome == "lost"
+        assert_runs_on(boot(rig, move, a))
 
 
 @pytest.mark.parametrize("vmm", ["was killed", "has exited"])

@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import pytest
+from boots import boot_past_the_guard
 from counting import Counting
 from fake_vmm import PAUSE, REPLY, FakeVmm, message
 from qemu.versions import QEMU
@@ -122,7 +123,7 @@ def test_a_stalled_agent_hands_over_no_vm_that_has_been_booted_afresh(rig, a, b)
         wait_until(lambda: is_stopped(a.process), "the agent to stop")
         move.go_on()
         move.leaving.process.kill()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(a)
+        fresh = boot_past_the_guard(rig, move, a)
         time.sleep(1)
         a.resume()
         ended = a.wait(move.id)
@@ -157,7 +158,7 @@ def test_nor_one_that_was_booted_and_shut_down_before_its_keeper_attached(rig, a
         os.kill(keeper, signal.SIGSTOP)
         a.kill()
         a.start()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(a)
+        fresh = boot_past_the_guard(rig, move, a)
         wait_until(a.vms, "the new VMM to attach")
         kill(fresh, a)
         os.kill(keeper, signal.SIGCONT)

@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+from boots import boot_past_the_guard
 from fleets import happens
 from rig import shortage, wait_until
 from staging import SMALL, Staged
@@ -40,7 +41,7 @@ def test_nor_while_a_restarted_destination_has_yet_to_hear_of_the_boot(rig, a, b
         kill_both(move)
         await_the_failure(move)
         b.stop()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
+        fresh = boot_past_the_guard(rig, move, b)
         if fresh_vmm == "stalls":
             stall(fresh)
         b.start()

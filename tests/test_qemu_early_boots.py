@@ -41,14 +41,12 @@ def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(rig, a, b, 
         stall(a)
         leaving.process.kill()
         leaving.process.wait()
-        fresh = Counting(rig, a, qemu, attaches=False)
-        await_call(fresh)
+        assert leaving.start_again().wait() != 0
+        assert "is still open on this host" in leaving.log.read_text()
         relay.release()
         a.resume()
-        assert a.wait(move).outcome == "lost"
-        fresh.await_counting()
-        wait_until(lambda: not arriving.process.alive, "the old copy to be discarded")
-        assert b.wait(move).outcome != "completed"
+        assert a.wait(move).outcome == b.wait(move).outcome == "completed"
+        arriving.await_counting()
 
 
 @pytest.mark.parametrize("when", ["at once", "during the call"])

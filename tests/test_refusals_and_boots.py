@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from boots import boot_past_the_guard
 from fleets import happens
 from relay import Relay, final_memory
 from rig import wait_until
@@ -33,7 +34,7 @@ def test_a_boot_while_the_destinations_agent_is_away(rig, a, b, case):
         kill(move.arriving, b)
         await_the_failure(move)
         b.stop()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
+        fresh = boot_past_the_guard(rig, move, b)
         if case == "fresh VMM is stalled":
             stall(fresh)
         if case != "link returns last":
@@ -66,15 +67,6 @@ def test_another_vms_stalled_vmm_keeps_no_source_paused_for_good(rig, a, b):
         move.leaving.wait("resumed")
         other.process.signal(signal.SIGCONT)
         assert_runs_on(move.leaving)
-
-
-@pytest.mark.xfail(reason="a VMM that has not attached has no name", strict=False)
-def test_a_boot_whose_vmm_stalls_for_longer_than_the_destination_waits(rig, a, b):
-    with Staged(rig, a, b) as move:
-        fresh = restart_beside_a_stalled_vmm(rig, move, move.vm.name)
-        happens(lambda: move.leaving.events("resumed"), 9)
-        fresh.process.signal(signal.SIGCONT)
-        assert_only_one_runs(move, fresh)
 
 
 @pytest.mark.parametrize("disk", ["sound", "hangs"])

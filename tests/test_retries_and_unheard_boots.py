@@ -6,6 +6,7 @@ import signal
 import time
 
 import pytest
+from boots import boot_past_the_guard
 from fleets import happens
 from rig import wait_until
 from rig.api import ApiError
@@ -30,7 +31,7 @@ def restart_beside_a_stalled_vmm(rig, move, disk, name):
     b.stop()
     if disk != "sound":
         DISKS[disk](b.config["state_dir"], old)
-    stall(fresh := rig.vm(SMALL, name=name).boot(b))
+    stall(fresh := boot_past_the_guard(rig, move, b, name))
     b.start()
     return fresh
 
@@ -124,7 +125,7 @@ def test_a_boot_in_precopy_bars_no_retry_on_an_empty_disk(rig, a, b, later_disk)
         b.kill()
         shutil.rmtree(b.config["state_dir"])
         b.start()
-        twin = rig.vm(SMALL, name=move.vm.name).boot(b)
+        twin = boot_past_the_guard(rig, move, b)
         wait_until(b.vms, "the twin to attach")
         kill(twin, b)
         move.arriving.process.signal(signal.SIGCONT)

@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+from boots import boot_past_the_guard
 from fake_vmm import FakeVmm
 from relay import final_memory
 from rig import procfs, wait_until
@@ -178,7 +179,7 @@ def test_the_copy_is_given_up_when_the_vm_is_booted_afresh_at_the_source(rig, a,
         kill_both(move)
         if agent == "down":
             a.kill()
-        rig.vm(SMALL, name=move.vm.name).boot(a)
+        boot_past_the_guard(rig, move, a)
         if agent == "down":
             a.start()
         ended = a.wait(move.id)
@@ -190,7 +191,7 @@ def test_a_vm_that_is_booted_afresh_at_the_source_in_the_pause_runs_only_there(r
         move.reach("loaded").relay.hold(lambda frame: False)
         a.wait(move.id, lambda now: now.remaining_bytes == 0)
         kill(move.leaving, a)
-        rig.vm(SMALL, name=move.vm.name).boot(a)
+        boot_past_the_guard(rig, move, a)
         assert a.wait(move.id).outcome == "lost"
         move.go_on()
         assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")

@@ -7,6 +7,7 @@ import signal
 from types import SimpleNamespace
 
 import pytest
+from boots import boot_past_the_guard
 from relay import Relay, final_memory, nothing
 from rig import RigError, wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
@@ -235,7 +236,7 @@ def boot_a_twin_in_precopy(rig, move, host):
     stall(own)
     host.kill()
     host.start()
-    twin = rig.vm(SMALL, name=move.vm.name).boot(host)
+    twin = boot_past_the_guard(rig, move, host)
     wait_until(lambda: host.status(move.id).has_namesake, "the agent to note it")
     kill(twin, host)
     own.process.signal(signal.SIGCONT)

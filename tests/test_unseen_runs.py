@@ -4,6 +4,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from boots import boot_past_the_guard
 from fleets import happens
 from known import known_issue, the_known_issue
 from relay import final_memory, nothing
@@ -27,7 +28,7 @@ def boot_while_the_agent_is_away(rig, move, host, then):
     host.kill()
     move.leaving.process.kill()
     move.leaving.process.wait()
-    fresh = rig.vm(SMALL, name=move.vm.name).boot(host)
+    fresh = boot_past_the_guard(rig, move, host)
     time.sleep(0.5)
     if then == "stalls":
         stall(fresh)
@@ -73,7 +74,7 @@ def test_nor_does_a_stalled_agent_hand_one_over(rig, a, b):
         move.leaving.process.kill()
         move.leaving.process.wait()
         a.vmm_socket.unlink()
-        fresh = rig.vm(SMALL, name=move.vm.name).boot(a)
+        fresh = boot_past_the_guard(rig, move, a)
         fresh.process.kill()
         fresh.process.wait()
         a.resume()
@@ -92,7 +93,7 @@ def test_a_vmm_that_cannot_leave_word_of_its_boot_waits_for_the_agent(rig, a, b)
         a.kill()
         move.leaving.process.kill()
         move.leaving.process.wait()
-        with pytest.raises(RigError, match="start or continue the agent"):
+        with pytest.raises(RigError, match="is still open on this host"):
             rig.vm(SMALL, name=move.vm.name).boot(confined)
         rig.vm(SMALL, name=move.vm.name[:-1]).boot(confined)
         a.start()
@@ -100,17 +101,6 @@ def test_a_vmm_that_cannot_leave_word_of_its_boot_waits_for_the_agent(rig, a, b)
         assert b.wait(move.id).outcome == "completed"
         assert_healthy(move.arriving)
         wait_until(lambda: not list(a.directory.glob("*.moves/*")), "the notice to go")
-
-
-def test_a_notice_is_void_once_the_copy_has_gone(rig, a, b):
-    with Staged(rig, a, b) as move:
-        load_all_unheard(move)
-        a.kill()
-        move.leaving.process.kill()
-        move.leaving.process.wait()
-        a.kill_keepers()
-        rig.vm(SMALL, name=move.vm.name).boot(a)
-        assert [link.name for link in a.directory.glob("*.moves/*")] == [move.id]
 
 
 def test_a_boot_beside_a_living_vmm_does_not_cost_the_vm_its_life(rig, a, b):

@@ -71,6 +71,7 @@ pageferry_library(agent
     agent_metrics.cc
     arrivals.cc
     authenticator.cc
+    boots.cc
     descriptor_store.cc
     dispatcher.cc
     door.cc

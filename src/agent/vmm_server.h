@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "agent/boots.h"
 #include "agent/dispatcher.h"
 #include "agent/migration/farewells.h"
 #include "os/unix_listener.h"
@@ -17,7 +18,7 @@ class VmmServer {
  public:
   VmmServer(UnixListener listener, Host& host, const Authenticator& authenticator, Roster& roster,
             Attendance& attendance, Stores& stores, Listing& listing, Dispatcher& dispatcher,
-            Farewells& farewells)
+            Farewells& farewells, Boots& boots)
       : vmm_listener_(std::move(listener)),
         host_(host),
         authenticator_(authenticator),
@@ -26,7 +27,8 @@ class VmmServer {
         stores_(stores),
         listing_(listing),
         dispatcher_(dispatcher),
-        farewells_(farewells) {}
+        farewells_(farewells),
+        boots_(boots) {}
 
   void start_accepting() { vmm_acceptor_ = std::jthread(&VmmServer::accept_vmms, this); }
   void stop_accepting();
@@ -51,6 +53,7 @@ class VmmServer {
   Listing& listing_;
   Dispatcher& dispatcher_;
   Farewells& farewells_;
+  Boots& boots_;
 
   std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   // By migration, whose VMM may have called just before it died, and whose keeper then calls too.

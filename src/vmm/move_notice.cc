@@ -40,40 +40,22 @@ bool make_link(const std::string& text, const std::string& file) {
   return ::symlink(text.c_str(), file.c_str()) == 0 || errno == EEXIST;
 }
 
-std::vector<std::string> names_in(const fs::path& directory) {
+Result<std::vector<std::string>> names_in(const fs::path& directory) {
   auto close = [](DIR* open) { ::closedir(open); };
   std::unique_ptr<DIR, decltype(close)> stream(::opendir(directory.c_str()));
   std::vector<std::string> names;
-  if (!stream) return names;
+  if (!stream && errno == ENOENT) return names;
+  if (!stream) return fail_errno("looking for moves in {}", directory.native());
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has this stream.
   while (const dirent* entry = ::readdir(stream.get())) names.emplace_back(entry->d_name);
   return names;
 }
 
-struct Notice {
-  fs::path file;
-  PresenceId holder = 0;
-  pid_t vmm = 0;
-  uint64_t vmm_birth_time = 0;
-};
-
-std::vector<Notice> notices_of(const fs::path& socket, const std::string& vm) {
-  const fs::path directory = directory_of(socket);
-  std::vector<Notice> notices;
-  for (const std::string& name : names_in(directory)) {
-    const fs::path file = directory / name;
-    std::error_code error;
-    std::string text = fs::read_symlink(file, error).native();
-    if (!text.starts_with(vm + ' ') || file.has_extension()) continue;
-    Notice& notice = notices.emplace_back(file);
-    char colon = 0;
-    std::istringstream(text.substr(vm.size())) >> notice.holder >> colon >> notice.vmm >> colon >>
-        notice.vmm_birth_time;
-  }
-  return notices;
-}
-
 }  // namespace
+
+bool Notice::vmm_lives() const {
+  return vmm_birth_time != 0 && birth_time_of(vmm) == vmm_birth_time;
+}
 
 Result<> post(const fs::path& socket, const std::string& move, const std::string& vm,
               PresenceId holder, pid_t vmm) {
@@ -98,9 +80,8 @@ void set_handed_over(const fs::path& socket, const std::string& move, bool is_so
 }
 
 void take_down(const fs::path& socket, const std::string& move) {
-  set_handed_over(socket, move, false);
   ::unlink((directory_of(socket) / move).c_str());
-  forget_boot(socket, move);
+  set_handed_over(socket, move, false);
 }
 
 std::optional<PresenceId> holder_of(const fs::path& socket, const std::string& move) {
@@ -111,55 +92,43 @@ std::optional<PresenceId> holder_of(const fs::path& socket, const std::string& m
   return static_cast<PresenceId>(std::strtoul(&text[space], nullptr, 10));
 }
 
-bool is_posted(const fs::path& socket, const std::string& vm) {
-  return !notices_of(socket, vm).empty();
+Result<std::vector<Notice>> of_vm(const fs::path& socket, const std::string& vm) {
+  const fs::path directory = directory_of(socket);
+  std::vector<Notice> notices;
+  for (const std::string& name : PF_TRY(names_in(directory))) {
+    if (name.contains('.')) continue;
+    const fs::path file = directory / name;
+    std::error_code error;
+    std::string text = fs::read_symlink(file, error).native();
+    if (error && error != std::errc::no_such_file_or_directory &&
+        error != std::errc::invalid_argument)
+      return fail("reading {}: {}", file.native(), error.message());
+    if (!text.starts_with(vm + ' ')) continue;
+    Notice& notice = notices.emplace_back(name);
+    char colon = 0;
+    std::istringstream(text.substr(vm.size())) >> notice.holder >> colon >> notice.vmm >> colon >>
+        notice.vmm_birth_time;
+    notice.is_handed_over = has_link(handover_beside(file));
+  }
+  return notices;
 }
 
-Result<> check_not_handed_over(const fs::path& socket, const std::string& vm) {
-  for (const Notice& notice : notices_of(socket, vm)) {
-    if (!has_link(handover_beside(notice.file)) || !may_be_present(socket, notice.holder)) continue;
-    return fail(Error::Kind::kRefused,
-                "{0} has been handed over to another host, so it would run twice; see `pageferry "
-                "status {1}`, and if that host is lost, say `pageferry abandon {1}` first",
-                vm, notice.file.filename().native());
+void note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
+               const std::string& move) {
+  for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
+    if (notice.move != move && notice.holder != runner && may_be_present(socket, notice.holder))
+      make_link("-", note_beside(directory_of(socket) / notice.move));
   }
-  return {};
-}
-
-Result<> check_no_vmm_lives(const fs::path& socket, const std::string& vm) {
-  for (const Notice& notice : notices_of(socket, vm)) {
-    if (notice.vmm_birth_time == 0 || birth_time_of(notice.vmm) != notice.vmm_birth_time ||
-        !may_be_present(socket, notice.holder))
-      continue;
-    return fail(Error::Kind::kRefused,
-                "process {} still holds {} for migration {}, so it would run twice; start the "
-                "agent, which carries that on",
-                notice.vmm, vm, notice.file.filename().native());
-  }
-  return {};
-}
-
-Result<> note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
-                   const std::string& move) {
-  for (const Notice& notice : notices_of(socket, vm)) {
-    if (notice.file.filename() == move || notice.holder == runner ||
-        !may_be_present(socket, notice.holder) || make_link("-", note_beside(notice.file)))
-      continue;
-    return fail(Error::Kind::kRefused,
-                "this host still holds {} for migration {}, and no agent answers that could give "
-                "that copy up; start or continue the agent first",
-                vm, notice.file.filename().native());
-  }
-  return {};
 }
 
 // The signature comes first, so that whoever sees the note sees that too.
 void note_managed_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
                        uint64_t ticket) {
-  for (const Notice& notice : notices_of(socket, vm)) {
+  for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
     if (notice.holder == runner) continue;
-    make_link("-", fmt::format("{}.{}", note_beside(notice.file), ticket));
-    make_link("-", note_beside(notice.file));
+    const std::string note = note_beside(directory_of(socket) / notice.move);
+    make_link("-", fmt::format("{}.{}", note, ticket));
+    make_link("-", note);
   }
 }
 
@@ -170,7 +139,8 @@ bool has_boot(const fs::path& socket, const std::string& move) {
 std::vector<std::string> signatures(const fs::path& socket, const std::string& move) {
   const std::string prefix = note_beside(move) + '.';
   std::vector<std::string> found;
-  for (const std::string& name : names_in(directory_of(socket))) {
+  for (const std::string& name :
+       names_in(directory_of(socket)).value_or(std::vector<std::string>())) {
     if (name.starts_with(prefix)) found.push_back(name.substr(prefix.size()));
   }
   return found;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/migration/attempt_note.h"
+#include "agent/migration/notices.h"
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
 #include "core/ownership/staleness.h"
@@ -120,8 +121,7 @@ void Stores::note_boot(const Vm& vm) {
   };
   if (vm->incoming() || std::ranges::none_of(host_.vms.list(), runs)) return;
   if (!vm->is_managed())
-    std::ignore =
-        vmm::move_notice::note_boot(host_.config.local.vmm_socket, vm->name(), vm->presence_id());
+    vmm::move_notice::note_boot(host_.config.local.vmm_socket, vm->name(), vm->presence_id());
   if (!vm->is_managed()) host_.history->note_boot_for_lost_records(vm->name());
   std::vector<Record> records = roster_.records();
   for (const ownership::Move& past : moves_of(vm->name(), host_.history->of_vm(vm->name()))) {
@@ -164,6 +164,7 @@ void Stores::stop_awaiting_source(const std::string& id, LastWord why, bool may_
     return true;
   });
   if (!written) host_.metrics.count_disk_error();
+  take_down_notice_if_ended(host_, id);
   roster_.tell_of_change();
 }
 

@@ -30,7 +30,7 @@ class Farewells {
   // Takes up all that the history still owes.
   explicit Farewells(Host& host);
 
-  // Takes up this migration, if its word is owed. Any thread may call it.
+  // Follows each ending. Takes up this migration, if its word is owed. Any thread may call it.
   void add(const std::string& id);
   // This migration's VMM has attached, so its ledger speaks for it, and not the note of its offer.
   void leave_to_ledger(const std::string& id);

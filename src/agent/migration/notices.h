@@ -1,0 +1,19 @@
+#pragma once
+
+#include "agent/host/host.h"
+#include "agent/observing/status.h"
+#include "vmm/move_notice.h"
+
+namespace pageferry {
+
+// For a migration that is not under way. Its notice would refuse boots while no agent runs.
+inline void take_down_notice_if_ended(const Host& host, const std::string& id) {
+  const std::filesystem::path& socket = host.config.local.vmm_socket;
+  std::optional<vmm::PresenceId> holder = vmm::move_notice::holder_of(socket, id);
+  // One that lives may be another attempt's, and takes it down as that ends.
+  if (!holder || vmm::may_be_present(socket, *holder)) return;
+  std::optional<v1::Migration> past = host.history->find(id);
+  if (past && has_ended(*past) && !awaits_last_word(*past)) vmm::move_notice::take_down(socket, id);
+}
+
+}  // namespace pageferry

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "vmm/presence.h"
+
+// Whether a VM may be booted on this host, by what lies beside the agent's socket. The agent asks
+// this for each VMM that calls, and the library for itself. A refusal changes nothing.
+namespace pageferry::vmm {
+
+struct Boot {
+  std::filesystem::path socket;
+  std::string vm;
+  PresenceId vmm = 0;
+  // The VMM may be running the VM already. A refusal would then only hide that from a kept copy.
+  bool may_have_begun = false;
+};
+
+// Whether that move still counts, though neither a VMM nor a keeper of it can be seen.
+using CountsWithoutHolder = std::function<bool(const std::string& move)>;
+
+// Fails if the host is about to go down, or has a move of that VM open. The error is kPending if
+// only the copy of a dead VMM is in the way, which the agent may be about to give up.
+Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
+
+// For a VM with a manager, which has to be able to start it at any other time.
+Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm);
+
+}  // namespace pageferry::vmm

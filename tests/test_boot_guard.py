@@ -1,0 +1,140 @@
+"""No VM boots on a host that has a move of it open, and a refusal costs that move nothing."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import pytest
+from boots import assert_no_boot, boot
+from fake_vmm import FakeVmm
+from rig import wait_until
+from staging import Staged, restart
+from support import assert_healthy, assert_runs_on
+from test_last_word import stall
+from test_second_attempt import await_the_failure, kill, kill_both
+from test_stale_copies import power_off
+
+pytestmark = pytest.mark.heavy
+
+
+def assert_arrives(move):
+    move.go_on()
+    assert move.a.wait(move.id).outcome == move.b.wait(move.id).outcome == "completed"
+    assert_healthy(move.arriving)
+
+
+def without_the_library(move):
+    """Only the agent can refuse this one."""
+    return FakeVmm(bytes(move.vm.memory), move.vm.name)
+
+
+def await_no_notice(host):
+    wait_until(lambda: not list(host.directory.glob("*.moves/*")), "the notice to go")
+
+
+@pytest.mark.parametrize("side, point", [("a", "precopy"), ("a", "loaded"), ("b", "postcopy")])
+def test_no_boot_beside_a_moving_vmm_that_has_yet_to_attach_again(rig, a, b, side, point):
+    with Staged(rig, a, b) as move:
+        host, own = (a, move.leaving) if side == "a" else (b, move.arriving)
+        move.reach(point)
+        stall(own)
+        host.kill()
+        host.start()
+        assert_no_boot(rig, move, host, "still holds")
+        assert not without_the_library(move).attach(host)
+        own.process.signal(signal.SIGCONT)
+        assert_arrives(move)
+
+
+def test_no_boot_between_two_keepers(rig, a, b):
+    """The notice names a holder that is not there, as it does until the next keeper has started."""
+    with Staged(rig, a, b) as move:
+        kill(move.reach("given-up").leaving, a)
+        (notice := Path(f"{a.vmm_socket}.moves/{move.id}")).unlink()
+        notice.symlink_to(f"{move.vm.name} 1:0:0")
+        assert_no_boot(rig, move, a, "has been handed over to another host")
+        assert_arrives(move)
+
+
+def test_no_boot_slips_in_as_the_move_ends(rig, a, b):
+    def keep_calling(vmm, has_ended):
+        while not has_ended.is_set():
+            assert not vmm.attach(a)
+
+    for _ in range(3):
+        with Staged(rig, a, b) as move, ThreadPoolExecutor(8) as supervisors:
+            kill(move.reach("finish").leaving, a)
+            vmms, has_ended = [without_the_library(move) for _ in range(8)], Event()
+            calls = [supervisors.submit(keep_calling, vmm, has_ended) for vmm in vmms]
+            try:
+                move.go_on()
+                assert a.wait(move.id).outcome == "completed"
+            finally:
+                has_ended.set()
+            for call in calls:
+                call.result()
+
+
+@pytest.mark.parametrize("host", ["runs", "has no agent", "shuts down"])
+def test_a_supervisors_restart_does_not_cost_a_paused_vm_its_memory(rig, a, b, host):
+    with Staged(rig, a, b) as move:
+        kill(move.reach("loaded").leaving, a)
+        if host == "has no agent":
+            a.kill()
+        if host == "shuts down":
+            boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+            Path(f"{a.vmm_socket}.shutdown").symlink_to(boot_id)
+        why = "is shutting down" if host == "shuts down" else f"abandon {move.id}"
+        assert_no_boot(rig, move, a, why)
+        if host == "has no agent":
+            restart(a)
+        assert not without_the_library(move).attach(a)
+        assert_arrives(move)
+
+
+def test_a_kept_vm_boots_once_it_is_abandoned(rig, a, b):
+    with Staged(rig, a, b) as move:
+        kill_both(move)
+        assert_no_boot(rig, move, a, f"abandon {move.id}")
+        a.abandon(move.id)
+        assert a.wait(move.id).outcome == "lost"
+        assert_runs_on(boot(rig, move, a))
+
+
+def test_a_vm_that_has_crashed_in_precopy_boots_again(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("precopy").cut_off()
+        kill(move.leaving, a)
+        assert a.wait(move.id).outcome == "lost"
+        a.stop()
+        assert_runs_on(boot(rig, move, a))
+
+
+@pytest.mark.parametrize("until", ["the source has had the last word", "it is abandoned"])
+def test_a_destination_whose_vmm_has_died_lets_no_boot_go_unseen(rig, a, b, until):
+    with Staged(rig, a, b) as move:
+        move.reach("given-up").cut_off()
+        kill(move.arriving, b)
+        await_the_failure(move)
+        b.stop()
+        assert_no_boot(rig, move, b, "is still open on this host")
+        b.start()
+        if until == "it is abandoned":
+            b.abandon(move.id)
+        else:
+            move.assert_stays("failed")
+        await_no_notice(b)
+        power_off(a, move.leaving)
+        b.stop()
+        assert_runs_on(boot(rig, move, b))
+
+
+def test_the_notice_of_a_move_that_has_lost_its_ledger_goes_when_that_is_abandoned(rig, a, b):
+    with Staged(rig, a, b) as move:
+        power_off(a, move.reach("precopy").leaving)
+        assert_no_boot(rig, move, a, "is still open on this host")
+        a.start()
+        a.abandon(move.id)
+        await_no_notice(a)
+        assert_runs_on(boot(rig, move, a))
