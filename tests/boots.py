@@ -1,11 +1,12 @@
 """Fresh boots of a VM that is on the move."""
 
-import contextlib
 from pathlib import Path
 
 import pytest
+from released import taken_from
 from rig import RigError
 from staging import SMALL
+from support import is_stopped
 
 
 def boot(rig, move, host):
@@ -18,14 +19,15 @@ def assert_no_boot(rig, move, host, why):
 
 
 def boot_past_the_guard(rig, move, host, name=None):
-    """As a VMM does whose library refuses fewer boots. That leaves a note for a copy that lives."""
+    """Without an agent, the released library lets more boots in, and notes them. An agent lets one
+    in only if it misses the notice. The test needs the fixture `released_library`."""
+    if name not in (None, move.vm.name):
+        return rig.vm(SMALL, name=name).boot(host)
+    if not host.process.alive or is_stopped(host.process):
+        with taken_from(rig, rig.released_programs):
+            return boot(rig, move, host)
     notice = Path(f"{host.vmm_socket}.moves/{move.id}")
-    own = move.leaving if host is move.a else move.arriving
-    leaves_note = own.process.alive or host.keepers()
     aside = notice.rename(host.directory / "notice")
-    fresh = rig.vm(SMALL, name=name or move.vm.name).boot(host)
+    fresh = boot(rig, move, host)
     aside.rename(notice)
-    if leaves_note:
-        with contextlib.suppress(FileExistsError):
-            notice.with_suffix(".booted").symlink_to("-")
     return fresh

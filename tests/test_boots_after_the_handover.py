@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from counting import Counting
 from libvirt import Cloud, VirshError
+from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from relay import Relay
 from rig import RigError, wait_until
@@ -187,7 +188,7 @@ def test_and_after_a_reboot_that_came_before_the_moves_end(rig, a, b):
         assert_is_refused(rig, move, "has moved to b and runs there")
 
 
-@pytest.mark.xfail(reason="the source has nobody to ask", raises=AssertionError, strict=True)
+@known_issue("the source has nobody to ask")
 @pytest.mark.parametrize("then", ["the VM moves on", "the source reboots"])
 def test_and_whatever_follows_the_move(rig, a, b, then):
     (vm := rig.vm(SMALL)).boot(a)
@@ -200,7 +201,8 @@ def test_and_whatever_follows_the_move(rig, a, b, then):
         a.start()
     with contextlib.suppress(RigError):
         rig.vm(SMALL, name=vm.name).boot(a)
-    assert not a.vms()
+    with the_known_issue():
+        assert not a.vms()
 
 
 @pytest.mark.parametrize("destination", ["has shut it down", "is down", "does not answer"])

@@ -30,7 +30,21 @@ def await_call(vm):
     wait_until(has_called, "QEMU to call the agent")
 
 
-def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(rig, a, b, qemu):
+def assert_the_boot_wins(a, b, relay, fresh, arriving):
+    await_call(fresh)
+    (move,) = (it.id for it in b.migrations())
+    relay.release()
+    a.resume()
+    assert a.wait(move).outcome == "lost"
+    fresh.await_counting()
+    wait_until(lambda: not arriving.process.alive, "the old copy to be discarded")
+    assert b.wait(move).outcome != "completed"
+
+
+@pytest.mark.parametrize("age", ["released", "today"])
+def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(
+    rig, a, b, qemu, programs, age
+):
     leaving, arriving = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
     leaving.await_counting()
     with contextlib.closing(Relay(a, b)) as relay:
@@ -41,6 +55,11 @@ def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(rig, a, b, 
         stall(a)
         leaving.process.kill()
         leaving.process.wait()
+        if age == "released":
+            a.programs = programs[age]
+            return assert_the_boot_wins(
+                a, b, relay, Counting(rig, a, qemu, attaches=False), arriving
+            )
         assert leaving.start_again().wait() != 0
         assert "is still open on this host" in leaving.log.read_text()
         relay.release()

@@ -7,6 +7,7 @@ import signal
 import pytest
 from boots import boot_past_the_guard
 from fleets import happens
+from known import known_issue, the_known_issue
 from relay import Relay, final_memory
 from rig import wait_until
 from staging import SMALL, Staged
@@ -15,7 +16,7 @@ from test_handover import fill
 from test_last_word import stall
 from test_second_attempt import await_the_failure, kill
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
 
 
 def assert_only_one_runs(move, fresh):
@@ -54,7 +55,7 @@ def restart_beside_a_stalled_vmm(rig, move, name):
     kill(move.arriving, move.b)
     await_the_failure(move)
     move.b.stop()
-    stall(fresh := rig.vm(SMALL, name=name).boot(move.b))
+    stall(fresh := boot_past_the_guard(rig, move, move.b, name))
     move.b.config["migration.peer_timeout"] = "1s"
     move.go_on()
     move.b.start()
@@ -67,6 +68,17 @@ def test_another_vms_stalled_vmm_keeps_no_source_paused_for_good(rig, a, b):
         move.leaving.wait("resumed")
         other.process.signal(signal.SIGCONT)
         assert_runs_on(move.leaving)
+
+
+@known_issue("the released library boots past the notice, and has no name until it attaches")
+def test_a_boot_whose_vmm_stalls_for_longer_than_the_destination_waits(rig, a, b):
+    with Staged(rig, a, b) as move:
+        fresh = restart_beside_a_stalled_vmm(rig, move, move.vm.name)
+        happens(lambda: move.leaving.events("resumed"), 60)
+        fresh.process.signal(signal.SIGCONT)
+        assert_runs_on(fresh)
+        with the_known_issue():
+            assert not happens(lambda: move.leaving.events("resumed"), 9)
 
 
 @pytest.mark.parametrize("disk", ["sound", "hangs"])

@@ -17,7 +17,7 @@ from support import QUERIES, assert_healthy, assert_runs_on, is_stopped, need_hu
 from test_explain import explain
 from wire import Stage
 
-pytestmark = pytest.mark.heavy
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
 RESTARTS = {"source_restarted", "destination_restarted"}
 
 

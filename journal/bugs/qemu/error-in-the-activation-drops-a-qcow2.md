@@ -14,4 +14,4 @@ The same can meet a source after a cancel. A running domain of libvirt's takes i
 | Let `cont` through | The guest would get errors from that disk for good |
 | Under `pageferry run`, take the disks between the source's promise and the handover, as under libvirt | This is the one to try next. It cures the destination, but not a source after a cancel |
 
-**Test.** `test_it_survives_a_read_error_within_qemus_activation` in `tests/test_qemu_storage.py` is expected to fail.
+It has no test.
