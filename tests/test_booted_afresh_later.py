@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from fleets import fail_over, start_fleet
@@ -48,8 +49,11 @@ def test_a_source_whose_destination_was_called_dead_boots_it_afresh(rig, afresh)
     fail_over(plane)
     plane.ask("uncordon", "b", "--dead")
     plane.ask("uncordon", "c")
-    if afresh:
+    if afresh:  # Only a VMM that misses the move's notice does so.
+        notices = Path(f"{a.host.vmm_socket}.moves")
+        aside = notices.rename(rig.directory / "notices")
         boot_afresh(a, c)
+        aside.rename(notices)
     a.host.start()
     time.sleep(4)
     assert drain(plane) == 13

@@ -6,6 +6,7 @@ import fcntl
 import pytest
 from rig import RigError, wait_until
 from support import assert_moved, need_hugetlb, spec
+from test_last_word import stall
 
 
 @pytest.fixture(autouse=True)
@@ -35,7 +36,7 @@ def test_every_fault_of_an_outage_is_served_after_it(rig, a, b, threads, lends):
     # Faults pass a cap. It stands for a large VM, whose sweep takes minutes to reach their pages.
     a.migrate(vm.name, link, precopy_passes=0, max_rate_gbit=0.001, lend_pages=lends)
     arriving.wait("held")
-    a.pause()
+    stall(a)  # A thread that has yet to stop would serve faults.
     arriving.release()
     try:
         wait_until(lambda: arriving.report()["waiting_vcpus"] > threads - 50, "the vCPUs to fault")

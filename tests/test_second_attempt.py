@@ -296,13 +296,34 @@ def test_a_vm_that_has_lost_its_manager_gets_another_attempt(rig, a):
     assert_healthy(second)
 
 
+def stop(it):
+    it.process.signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(it.process), "it to stop")
+
+
+def let_it_describe_its_machine(vmm, host):
+    """The stalled VMM answers that question, and stalls again before the next."""
+
+    def is_queued(column):
+        rows = subprocess.check_output(["ss", "-xH", "src", host.vmm_socket], text=True)
+        return any(row.split()[column] != "0" for row in rows.splitlines())
+
+    wait_until(lambda: is_queued(3), "the question")
+    stop(host)
+    vmm.process.signal(signal.SIGCONT)
+    wait_until(lambda: is_queued(2), "the answer")
+    stop(vmm)
+    host.resume()
+
+
 def test_an_attempt_that_has_just_begun_outlives_the_destinations_agent(rig, a, b):
     with Staged(rig, a, b) as move:
         kill_both(move)
         second = move.vm.expect(b)
-        second.process.signal(signal.SIGSTOP)
-        wait_until(lambda: is_stopped(second.process), "the VMM to stop")
+        wait_until(lambda: b.vms()[move.vm.name].fence.why_none, "its first answers")
+        stop(second)
         a.retry(move.id)
+        let_it_describe_its_machine(second, b)
         wait_until(lambda: b.vms()[move.vm.name].state == "arriving", "the claim")
         wait_until(lambda: "to prepare" in b.status(move.id).waiting_for, "the VMM to be asked")
         move.cut_off()

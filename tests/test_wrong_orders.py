@@ -6,7 +6,7 @@ from staging import SMALL_STORM, Staged
 from support import assert_healthy, assert_runs_on
 from test_second_attempt import take_back
 from test_stale_copies import load_all_unheard
-from test_take_over import assert_taken_over, take_over
+from test_take_over import assert_taken_over
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
