@@ -111,11 +111,20 @@ Result<Traits::Disks> DiskSurvey::take_in_time() {
     }
     return take(sampling);
   };
-  std::packaged_task task([look] { return catching(look); });
-  under_way_ = task.get_future();
-  if (!start_thread("pf-disks", std::move(task)) ||
-      under_way_.wait_for(kPatience) != std::future_status::ready)
-    return {};
+  // QEMU may submit the guest's requests on this thread, and io_uring cancels them if it exits.
+  has_thread_ = has_thread_ || start_thread("pf-disks", [this] {
+                  for (;;) {
+                    is_due_.wait(false);
+                    is_due_ = false;
+                    std::exchange(next_look_, {})();
+                  }
+                });
+  if (!has_thread_) return {};
+  next_look_ = std::packaged_task([look] { return catching(look); });
+  under_way_ = next_look_.get_future();
+  is_due_ = true;
+  is_due_.notify_one();
+  if (under_way_.wait_for(kPatience) != std::future_status::ready) return {};
   return under_way_.get();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <tuple>
@@ -38,6 +39,9 @@ class DiskSurvey {
   Synchronized<std::map<std::string, std::pair<Version, uint64_t>>>
       digests_;  // By the images' names.
   std::future<Result<Traits::Disks>> under_way_;
+  std::packaged_task<Result<Traits::Disks>()> next_look_;
+  std::atomic<bool> is_due_ = false;
+  bool has_thread_ = false;
 };
 
 }  // namespace pageferry::qemu
