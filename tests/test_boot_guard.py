@@ -130,9 +130,10 @@ def test_a_destination_whose_vmm_has_died_lets_no_boot_go_unseen(rig, a, b, unti
         assert_runs_on(boot(rig, move, b))
 
 
-def test_the_notice_of_a_move_that_has_lost_its_ledger_goes_when_that_is_abandoned(rig, a, b):
+@pytest.mark.parametrize("point", ["precopy", "loaded"])
+def test_the_notice_of_a_move_without_a_ledger_goes_when_that_is_abandoned(rig, a, b, point):
     with Staged(rig, a, b) as move:
-        power_off(a, move.reach("precopy").leaving)
+        power_off(a, move.reach(point).leaving)
         assert_no_boot(rig, move, a, "is still open on this host")
         a.start()
         a.abandon(move.id)
