@@ -2,6 +2,7 @@
 
 import pytest
 from known import known_issue, the_known_issue
+from rig import wait_until
 from staging import SMALL_STORM, Staged
 from support import assert_healthy, assert_runs_on
 from test_second_attempt import take_back
@@ -19,7 +20,11 @@ def fence(rig, monkeypatch):
 
 
 def await_farewell(move):
-    return move.a.wait(move.id, lambda now: now.runs_twice or not now.untold_destination)
+    def is_told():
+        now = move.a.status(move.id)
+        return (now.runs_twice or not now.untold_destination) and now
+
+    return wait_until(is_told, "the hosts to talk")
 
 
 @known_issue("take-back ends the move before the fence is asked")
