@@ -11,7 +11,8 @@ from libvirt.domain import Domain
 from libvirt.host import QEMU_UID
 from qemu import versions
 from rig import wait_until
-from test_libvirt import held_at_the_offer, moved
+from test_libvirt import booted, held_at_the_offer, moved
+from test_libvirt_handover import with_a_busy_disk
 from test_qemu_images import REPLACED, run
 from test_qemu_storage import StoragePath
 
@@ -108,3 +109,24 @@ def test_it_keeps_its_disk_although_the_destinations_connection_was_reset(cloud)
     move.by_pageferry()
     reads = domain.audit()["disk_reads"]
     wait_until(lambda: domain.audit()["disk_reads"] > reads + 200, "reads of the disk")
+
+
+def test_it_keeps_its_checkpoints_if_the_destination_can_take_only_its_first_disk(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    second = create(cloud.storage / "second")
+    source = f"<source file='{second}'><seclabel model='dac' relabel='no'/></source>"
+    parts = f"<driver name='qemu' type='qcow2'/>{source}<target dev='vdb' bus='virtio'/>"
+    domain = booted(cloud, memory="small", devices=f"<disk type='file'>{parts}</disk>")
+    alpha.virsh("checkpoint-create-as", "db1", "monday")
+    move = held_at_the_offer(domain, alpha, beta)
+    domain.disk = second
+    reader = with_a_busy_disk(domain)
+    beta.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: not beta.qemu("db1"), "the destination to refuse the domain")
+    reader.kill()
+    move.fail()
+    if alpha.state("db1").startswith("paused"):  # libvirt has tried while the disk was busy.
+        alpha.virsh("resume", "db1")
+    for disk in execute(alpha, "query-block"):
+        (bitmap,) = disk["inserted"]["dirty-bitmaps"]
+        assert "inconsistent" not in bitmap

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from counting import Counting
+from known import known_issue, the_known_issue
 from rig import RigError, wait_until
 from rig.process import Process
 from rig.units import MiB
@@ -139,6 +140,23 @@ def test_it_arrives_stopped_and_whole_if_the_storage_goes_after_the_load(a, b, o
     assert_has_its_disks(arriving)
 
 
+@known_issue("QEMU gives up a qcow2 at a read error within its activation")
+def test_it_survives_a_read_error_within_qemus_activation(rig, a, b, on_storage):
+    """The header can be read, and the first table once cannot."""
+    _, arriving = on_storage
+    with open(rig.directory / "disk.qcow2", "rb") as file:
+        table = int.from_bytes(file.read(48)[40:], "big")
+    fault = "event=read_aio", f"sector={table // 512}", "once=on"
+    with held_before_the_handover(a, b):
+        arriving.path.reset(*(f"inject-error.0.{option}" for option in fault))
+    arriving.human("cont")
+    if arriving.status() == "running":
+        return assert_has_its_disks(arriving)
+    assert "QEMU has given up the disk" in arriving.log.read_text()
+    with the_known_issue():
+        assert arriving.status() == "running"
+
+
 def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):
     base = image(rig, name="base")
     subprocess.run(["qemu-io", "-c", "write -P 0x5A 0 64k", base], check=True, capture_output=True)
@@ -152,7 +170,7 @@ def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):
 
 
 def bitmaps(vm):
-    (disk,) = vm.monitor.execute("query-block")
+    disk = vm.monitor.execute("query-block")[0]
     return {each["name"]: each["count"] for each in disk["inserted"].get("dirty-bitmaps", [])}
 
 
@@ -197,3 +215,22 @@ def test_it_stays_with_a_bitmap_that_is_to_be_migrated_and_cannot_be(rig, a, b, 
     assert leaving.human("migrate_set_capability dirty-bitmaps off") == ""
     assert_moves(a, b, arriving)
     assert "since-monday is not persistent, and does not move" in leaving.log.read_text()
+
+
+def test_a_bitmap_goes_on_recording_after_a_later_disk_was_busy_for_a_while(rig, a, b, qemu):
+    second = image(rig, name="second")
+    options = [*drive(image(rig)), "-drive", f"file={second},if=virtio"]
+    leaving, arriving = pair(rig, a, b, qemu, options, options)
+    leaving.monitor.execute("block-dirty-bitmap-add", BITMAP | {"persistent": True})
+    write(leaving)
+    with held_before_the_handover(a, b):
+        log = rig.directory / "reader.log"
+        command = ["stdbuf", "-oL", "qemu-io", "-r", "-c", "read 0 512", "-c", "sleep 600000"]
+        reader = rig.adopt(Process([*command, second], log))
+        wait_until(lambda: "read 512" in log.read_text(), "the reader")
+    wait_until(lambda: "the VM arrives stopped" in arriving.log.read_text(), "QEMU to give up")
+    reader.kill()
+    reader.wait()
+    arriving.monitor.execute("cont")
+    write(arriving, "1G")
+    assert holds_the_write(arriving, "1G") and bitmaps(arriving) == {"since-monday": 2 * 65536}

@@ -23,4 +23,4 @@ A waiting destination makes the same reads of all its images in a dry run, as a 
 
 **Wrong guess.** We expected a read to work as soon as the server was back. After a connection that was refused, QEMU's NBD client waits for a second or more. So the tests wait for that.
 
-**Tests.** The first six of `tests/test_qemu_storage.py`, and the last of `tests/test_libvirt_disks.py` that resets a connection.
+**Tests.** The first six of `tests/test_qemu_storage.py`, and the one in `tests/test_libvirt_disks.py` that resets a connection.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <functional>
 #include <memory>
 #include <span>
 #include <system_error>
@@ -78,6 +79,9 @@ struct Functions {
   bool (*is_persistent)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_get_persistence");
   int (*check_bitmap)(BdrvDirtyBitmap*, uint32_t refused,
                       QemuError**) = link("bdrv_dirty_bitmap_check");
+  bool (*has_stored_bitmaps)(BlockDriverState*) = link("bdrv_has_readonly_bitmaps");
+  int (*store_bitmaps)(BlockDriverState*, QemuError**) = link("qcow2_reopen_bitmaps_ro");
+  int (*use_bitmaps)(BlockDriverState*, QemuError**) = link("qcow2_reopen_bitmaps_rw");
   bool (*migrates_bitmaps)() = link("migrate_dirty_bitmaps");
 
   const void* run_states = link("RunState_lookup");
@@ -149,17 +153,22 @@ int descriptor_of(BlockDriverState* node) {
   return words.end() - driver >= 2 ? *static_cast<int*>(driver[1]) : -1;
 }
 
-// Returns 0 or an errno.
+// Makes a call that does I/O on the node. Returns 0 or an errno.
+int in_context_of(BlockDriverState* node, auto call) {
+  void* context = qemu().context(node);
+  if (qemu().acquire != nullptr) qemu().acquire(context);
+  int status = call();
+  if (qemu().release != nullptr) qemu().release(context);
+  return std::max(-status, 0);
+}
+
 int read_start(BdrvChild* storage) {
   // The host's cache would answer for storage that has gone.
   if (int fd = descriptor_of(storage->node); fd >= 0)
     ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED);
   std::array<char, 512> sector;
-  void* context = qemu().context(storage->node);
-  if (qemu().acquire != nullptr) qemu().acquire(context);
-  int status = qemu().read(storage, 0, sector.size(), sector.data(), 0);
-  if (qemu().release != nullptr) qemu().release(context);
-  return std::max(-status, 0);
+  return in_context_of(storage->node,
+                       [&] { return qemu().read(storage, 0, sector.size(), sector.data(), 0); });
 }
 
 // It reads below the format, whose tables are out of date while it is inactive.
@@ -216,6 +225,28 @@ Result<Image> image_of(BlockDriverState* node) {
     if (!image.file) return fail_errno("copying QEMU's descriptor of {}", image.traits.name);
   }
   return image;
+}
+
+bool is_taken_with_bitmaps(BlockDriverState* node) {
+  return driver_of(node) == "qcow2" &&
+         (qemu().flags(node) & (kWritable | kInactive)) == kWritable &&
+         !bitmaps_of(node, /*persistent=*/true).empty();
+}
+
+// As it takes an image, QEMU marks the bitmaps there as in use. If it cannot have all the disks it
+// may be ended, and the QEMU that keeps the VM would take those bitmaps for spoilt.
+void store_bitmaps(BlockDriverState* node) {
+  if (is_taken_with_bitmaps(node))
+    in_context_of(node, [&] { return qemu().store_bitmaps(node, nullptr); });
+}
+
+// Undoes that. Until then QEMU lets nobody write the image.
+Result<> use_bitmaps(BlockDriverState* node) {
+  if (!is_taken_with_bitmaps(node) || !qemu().has_stored_bitmaps(node)) return {};
+  int error = in_context_of(node, [&] { return qemu().use_bitmaps(node, nullptr); });
+  if (error == 0) return {};
+  return fail("QEMU could not take the dirty bitmaps of the disk {}: {}", file_of(node),
+              std::generic_category().message(error));
 }
 
 }  // namespace
@@ -329,9 +360,12 @@ Result<> check_can_activate() {
 Result<> activate() {
   PF_TRY(check_exports());
   PF_TRY(check_can_activate());
+  std::vector<BlockDriverState*> inactive = all(qemu().next_node);
+  std::erase_if(inactive, std::not_fn(is_inactive));
   QemuError* error = nullptr;
   qemu().activate_all(&error);
   if (error != nullptr) {
+    std::ranges::for_each(inactive, store_bitmaps);
     std::unique_ptr<QemuError, decltype(Functions::free_error)> owner(error, qemu().free_error);
     return fail("QEMU could not take the VM's disks: {}", qemu().error_text(error));
   }
@@ -340,6 +374,7 @@ Result<> activate() {
     if (root != nullptr && is_inactive(root->node))
       return fail("QEMU has not taken the disk {}, and gives no reason", file_of(root->node));
   }
+  for (BlockDriverState* node : all(qemu().next_node)) PF_TRY(use_bitmaps(node));
   return {};
 }
 
