@@ -13,6 +13,8 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A drain waits for a link that a dead host's moves hold](bugs/fleet/drain-waits-for-a-link-that-never-frees.md): open.
 - [A planner overwrites the only evidence of a lost change](bugs/fleet/evidence-of-a-lost-change-is-overwritten.md): open.
 - [A stopped cell does not go on when its witnesses' disks are mended](bugs/fleet/mended-disk-does-not-start-the-cell.md): open.
+- [A sound move to a forgotten host paused a rollout](bugs/fleet/move-to-forgotten-host-called-lost.md): open.
+- [A namesake's move passes for one whose id no planner has heard](bugs/fleet/namesake-passes-for-an-unheard-move.md): open.
 - [An old disk opens an abandoned move again, which blocks a drain and a reboot](bugs/fleet/old-disk-opens-an-abandoned-move.md): open.
 - [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): open.
 - [A move that fails in the blackout leaves the domain defined at the destination](bugs/libvirt/definition-left-at-the-destination.md): open.
@@ -20,6 +22,8 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A restart of the agent forgets an accepted `postcopy` of a domain](bugs/libvirt/restart-forgets-an-order-of-postcopy.md): open.
 - [A launch that has failed bars a boot, with a false reason](bugs/ownership/failed-launch-bars-a-boot.md): open.
 - [A source's VMM that is killed at the fence, after its save, loses the VM](bugs/ownership/killed-at-the-fence-after-the-save.md): open.
+- [A `take-back` that the fence refuses loses the VM](bugs/ownership/refused-take-back-loses-the-vm.md): open.
+- [`RUNS TWICE` is said of a VM that the fence has kept from that](bugs/ownership/runs-twice-said-though-the-fence-held.md): open.
 - [The checksum that an e1000e fills in does not arrive](bugs/qemu/e1000e-checksums-not-logged.md): open.
 - [A read error within QEMU's activation of a qcow2 costs the running VM](bugs/qemu/error-in-the-activation-drops-a-qcow2.md): open.
 - [A dry run promises a move that the waiting VMM refuses](bugs/reporting/dry-run-does-not-ask-the-waiting-vmm.md): open.
@@ -48,7 +52,6 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A stale copy passes the fence when the VM saves the same state again](bugs/ownership/equal-state-passes-the-fence.md): partly fixed.
 - [The fence locks out a VMM that locks its whole image](bugs/ownership/fence-locks-out-its-vmm.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](bugs/ownership/half-a-mark.md): partly fixed.
-- [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [A boot that the fence refuses has already written the running VM's disk](bugs/ownership/refused-boot-writes-the-disk.md): partly fixed.
 - [A supervisor restarts the source's VMM after the handover, and the VM runs twice](bugs/ownership/restart-after-the-handover.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
@@ -62,7 +65,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (93), [libvirt](bugs/libvirt/README.md) (53), [ownership](bugs/ownership/README.md) (97), [qemu](bugs/qemu/README.md) (62), [reporting](bugs/reporting/README.md) (49), [security](bugs/security/README.md) (27), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
+All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (103), [qemu](bugs/qemu/README.md) (63), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (27), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
 <!-- to here -->
 
 ## The rest

@@ -42,6 +42,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
 - [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
+- [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended.
 - [pure-ownership](pure-ownership.md): who may run a VM is decided by pure functions on evidence, which the simulator runs.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
@@ -78,6 +79,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## The fleet
 - [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
+- [domain-fate](domain-fate.md): one rule says what has become of a domain, for every reader.
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
 - [typed-waits-in-the-fleet](typed-waits-in-the-fleet.md): the planner decides by enums, and one file reads the last release's sentences.
 - [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.

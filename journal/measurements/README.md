@@ -4,6 +4,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 
 - [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
 - [blackout](blackout.md): where the downtime goes, step by step.
+- [blackout-after-the-cures](blackout-after-the-cures.md): what the cures of the fence, the switchover and the disks add to the blackout.
 - [libvirt-evidence](libvirt-evidence.md): what chaos on real libvirtds found, how soon it finds known defects, and a move without postcopy against QEMU's own.
 - [fleet-evidence](fleet-evidence.md): draining 8,000 simulated hosts, and 20 real agents under faults.
 - [fence-attacked](fence-attacked.md): an independent test of the fence and of the guards on boots.

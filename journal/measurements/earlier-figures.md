@@ -75,3 +75,10 @@ In the last, the host held the machine up for 39 s.
 | bulk ahead p99, KiB | 512 | 332 | 325 | 505 |
 
 [Later runs](../replaced/faults-still-due.md) had the link 90 to 92% busy, and most of them missed the p99.
+
+## On a busy host
+The limits need cores that run when they are asked to. In five rounds on commit 7e6a43a the host held the
+machine up for 12 to 132 s, and [8 of the 95 runs missed a must](../measurements/missed-limits.md#musts-on-a-busy-host),
+at worst with a fault p99 of 27 ms. Both the code and the host differ from the rounds of 85b3b1e, so neither alone has the credit.
+On a slightly earlier commit, a host that held one run up for 321 s made database-2m take 37 s, and one that held
+another up for 61 s gave lend-database-2m a p99 of 6.1 ms, and of 23 ms for local faults.

@@ -9,6 +9,8 @@
 | [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | open |
 | [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | open |
 | [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | open |
+| [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | open |
+| [A namesake's move passes for one whose id no planner has heard](namesake-passes-for-an-unheard-move.md) | open |
 | [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | open |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | open |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
@@ -22,6 +24,7 @@
 | [A lock with a long queue was taken for free](busy-lock-taken-for-free.md) | fixed |
 | [With `--max-postcopy`, each move of a libvirt domain was refused](cap-keeps-a-domain-from-a-drain.md) | fixed |
 | [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](changed-socket-hides-vms.md) | fixed |
+| [A rollout doubted a move that its destination had called completed](completed-arrival-called-lost.md) | fixed |
 | [A cordoned host took a VM after a crash, or in a cell that had stopped](cordon-confirmed-with-the-door-open.md) | fixed |
 | [A rollout succeeded, and a drain said nothing, though a VM had gone with its source](cordon-hides-a-vm-lost-with-its-source.md) | fixed |
 | [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
@@ -33,6 +36,7 @@
 | [`drain` exited with 0 on a report that was older than the command](drain-answers-from-an-old-report.md) | fixed |
 | [A drain called a VM lost that had been taken over](drain-keeps-a-loss-that-was-taken-back.md) | fixed |
 | [A drain that had lost a VM succeeded, and said nothing](drain-loses-a-vm-in-silence.md) | fixed |
+| [A drain succeeded over a domain that QEMU's own migration had lost](drain-missed-qemus-own-move.md) | fixed |
 | [A drain succeeded by moving a domain that its first try had left paused](drain-moved-a-domain-left-paused.md) | fixed |
 | [A drain succeeded, and a VM then landed on that host](drain-of-a-rebooted-host-ignored-an-arrival.md) | fixed |
 | [A drain outlasted its deadline, and did not say what it waited for](drain-outlasts-its-deadline.md) | fixed |
@@ -42,6 +46,7 @@
 | [A drain waited for ever for a destination that had been called dead](drain-waited-for-a-dead-destination.md) | fixed |
 | [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
 | [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
+| [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
 | [A copy from a planner with a fast clock undid a confirmed cordon](fast-clock-loses-a-cordon.md) | fixed |
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
@@ -50,12 +55,14 @@
 | [A VM that was booted after a crash passed for the one that had been lost](fresh-vm-passes-for-a-lost-one.md) | fixed |
 | [A host that was taken out of its fleet took VMs while it held a grant](grant-forgotten-outside-the-fleet.md) | fixed |
 | [A host was granted a reboot and listed as draining](granted-host-listed-as-draining.md) | fixed |
+| [A drain said "may have been lost" of a domain that never ran on its host](half-arrived-domain-called-lost.md) | fixed |
 | [A host that reported and sat on its grant held a rollout up unnamed](host-sits-on-its-grant.md) | fixed |
 | [An order that changed nothing was unknown to the next planner](idle-order-was-not-stored.md) | fixed |
 | [Reloading a planner's key early in its term stopped a sound cell](key-reload-stops-a-cell.md) | fixed |
 | [An `uncordon` that was late ended a later, confirmed drain](late-uncordon.md) | fixed |
 | [A VM that was booted afresh erased the loss of its namesake](later-boot-erases-a-loss.md) | fixed |
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
+| [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
 | [A source calls a VM lost that has arrived and moved on](moved-on-vm-called-lost.md) | fixed |
@@ -71,12 +78,16 @@
 | [`cordon` went to a host's former cell](order-goes-to-a-former-cell.md) | fixed |
 | [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
 | [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |
+| [A cordoned host took VMs for as long as QEMU's own migration to it lasted](qemus-move-kept-a-door-open.md) | fixed |
 | [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |
 | [Replacing a planner's certificates could end its term](reload-cost-a-planner-its-lease.md) | fixed |
+| [A planner's restart hid a VM that had arrived stopped](restart-hid-a-stopped-arrival.md) | fixed |
+| [A cancelled move on a restored disk paused a rollout](restored-cancel-called-a-loss.md) | fixed |
 | [An old move on a restored disk passed for the one that had lost its VM](restored-disk-hides-a-loss.md) | fixed |
 | [`rollout resume` passed over a loss that no status had shown](resume-passed-over-a-loss-in-another-cell.md) | fixed |
 | [`rollout resume` went on over a lost VM that nobody had been shown](resume-swallowed-a-loss.md) | fixed |
 | [A rollout was done without the hosts that its planner had not heard](rollout-done-without-a-host.md) | fixed |
+| [A rollout ran on over a domain that a move had left paused](rollout-missed-a-paused-domain.md) | fixed |
 | [A rollout named only its last loss, and one of another name named none](rollout-names-only-its-last-loss.md) | fixed |
 | [A rollout ran on over a VM that was lost with its destination](rollout-ran-on-over-a-crashed-destination.md) | fixed |
 | [A rollout ran on over a VM that was only kept](rollout-runs-on-over-a-kept-vm.md) | fixed |

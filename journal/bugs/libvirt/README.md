@@ -26,6 +26,7 @@
 | [A domain that the agent cannot look at passes for another](failed-look-passed-for-another-domain.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
 | [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |
+| [One more failed move hid that a paused copy may be stale](later-failure-hid-a-stale-copy.md) | fixed |
 | [On libvirt 11.3, no move ran on pageferry, and each with --postcopy failed](libvirt-11-could-not-move.md) | fixed |
 | [Under libvirt 11, a paused domain's QEMU took disks that were not its own](libvirt-11-takes-the-disks.md) | fixed |
 | [libvirt ended a domain that had been handed over unclaimed](libvirt-ended-an-unclaimed-domain.md) | fixed |
@@ -43,6 +44,7 @@
 | [A restarted agent noted an offer again for a moment, though it knew of a namesake](offer-noted-again-beside-a-namesake.md) | fixed |
 | [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
 | [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
+| [An order for a domain that was moving already hid the real move](order-hid-the-move-under-way.md) | fixed |
 | [The packaged mover could never move a paused domain](packaged-mover-and-a-paused-domain.md) | fixed |
 | [The packaged mover moved instances behind Nova's back](packaged-mover-moved-novas-instances.md) | fixed |
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
@@ -54,6 +56,7 @@
 | [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
 | [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
 | [A domain's old copy ran after the domain had been started afresh](stale-domain-ran-after-a-fresh-start.md) | fixed |
+| [A stalled libvirtd let a drain move a domain that was left paused](stalled-libvirtd-let-a-paused-domain-move.md) | fixed |
 | [A suspend froze a domain without a dirty log for good](suspended-domain-never-switched-over.md) | fixed |
 | [A domain that was suspended in mid-move stood still after the move had failed](suspended-domain-stood-still-after-a-failure.md) | fixed |
 | [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |

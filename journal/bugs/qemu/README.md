@@ -49,6 +49,7 @@
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | fixed |
 | [`qom-set` swapped a disk behind the comparison of the disks](qom-set-swaps-a-disk-unnoticed.md) | fixed |
 | [A guest that rebooted as its move began aborted QEMU](reboot-as-the-log-began-aborted-qemu.md) | fixed |
+| [A move that was refused spoilt the checkpoints of the domain that stayed](refused-domain-lost-its-checkpoints.md) | fixed |
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
