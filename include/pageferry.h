@@ -275,7 +275,8 @@ typedef struct pageferry_options {
    * docs/fence.md. It is called in pageferry_attach(), and before each `pause` and `load`. The
    * paths are copied at once. The library locks a byte beyond 2^62 in each. So a VMM that locks a
    * whole image in `resume` must not wait for that lock: it fails, and is called again at once
-   * without the library's. */
+   * without the library's. That is done only for an image which was so locked, for writing, when
+   * the VM's first VMM named it here. */
   const char* const* (*disks)(void* context);
   /* Only for a VMM that keeps that fence by itself, as the adapter for QEMU does. The library then
    * leaves it alone. This returns why the VM has no fence, or "". It is called like the callbacks,

@@ -1,7 +1,8 @@
 // usage: locking_vmm SOCKET boot|incoming IMAGE BYTES
 // A VMM with no vCPUs that locks the first BYTES of its image, or with 0 all of it, while its VM
-// runs. It waits for that lock if $WAITS_FOR_LOCK is set. Any line of input has it detach the VM,
-// and live on.
+// runs. It waits for that lock if $WAITS_FOR_LOCK is set, and locks as lockf() does if $USES_LOCKF
+// is. Its second `resume` waits while the file $HELD_WHILE exists. Any line of input has it detach
+// the VM, and live on.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -19,13 +20,19 @@ static off_t locked_bytes;
 
 static void say(const char* event) { dprintf(1, "{\"event\":\"%s\"}\n", event); }
 static int set_lock(short type) {
-  return fcntl(image, getenv("WAITS_FOR_LOCK") != NULL ? F_OFD_SETLKW : F_OFD_SETLK,
+  int command = getenv("USES_LOCKF") != NULL ? F_SETLK : F_OFD_SETLK;
+  return fcntl(image, getenv("WAITS_FOR_LOCK") != NULL ? F_OFD_SETLKW : command,
                &(struct flock){.l_type = type, .l_len = locked_bytes});
 }
 static int on_pause(void* context) { return set_lock(F_UNLCK); }
 static int on_save(void* context, pageferry_state* state) { return 0; }
 static int on_load(void* context, const void* state, size_t bytes) { return 0; }
 static int on_resume(void* context) {
+  static int calls;
+  if (++calls == 2 && getenv("HELD_WHILE") != NULL) {
+    say("held");
+    while (access(getenv("HELD_WHILE"), F_OK) == 0) usleep(10000);
+  }
   int status = set_lock(F_WRLCK);
   say(status == 0 ? "resumed" : "locked out");
   return status;

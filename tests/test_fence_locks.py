@@ -47,12 +47,53 @@ def test_a_vmm_may_wait_for_a_lock_on_its_whole_image(rig, a, b, relay, monkeypa
 
 
 @pytest.mark.parametrize("outcome", ["completed", "cancelled"])
-def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, outcome):
+@pytest.mark.parametrize("call", ["fcntl", "lockf"])
+def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, monkeypatch, call, outcome):
+    if call == "lockf":
+        monkeypatch.setenv("USES_LOCKF", "1")
     leaving, arriving, move = load_with_locking_vmms(rig, a, b, relay)
     relay.release() if outcome == "completed" else a.cancel(move)
     owner = arriving if outcome == "completed" else leaving
     wait_until(lambda: owner.events("resumed") or owner.events("locked out")[1:], "the resume")
     assert owner.events("resumed") and a.wait(move).outcome == outcome
+
+
+def test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails(rig, storage, a, b):
+    c = rig.host("c")
+    with Staged(rig, a, b) as move:
+        (vmm := move.reach("loaded").arriving).hold("resume")
+        held = len(vmm.events("held"))
+        move.go_on()
+        vmm.wait("held", held + 1)
+        vmm.ask("release", fail=True)
+        vmm.wait("held", held + 2)
+        with pytest.raises(RigError, match="would run twice"):
+            boot(rig, move, c)
+        vmm.release()
+        assert b.wait(move.id).outcome == "completed"
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "runs on",
+        pytest.param("ends", marks=known_issue("a whole run fits in before a VMM locks its image")),
+    ],
+)
+def test_a_boot_ahead_of_a_vmms_own_lock_keeps_that_vmm_out(rig, a, b, relay, monkeypatch, then):
+    (hold := rig.directory / "hold").touch()
+    monkeypatch.setenv("HELD_WHILE", str(hold))
+    _, arriving, _ = load_with_locking_vmms(rig, a, b, relay)
+    relay.release()
+    arriving.wait("held")
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(rig.directory / "disk"))
+    fresh = rig.vm(SMALL, name="small").boot(rig.host("c"))
+    if then == "ends":
+        end(fresh)
+    hold.unlink()
+    wait_until(lambda: arriving.events("resumed") or arriving.events("locked out")[1:], "its try")
+    with the_known_issue():
+        assert not arriving.events("resumed")
 
 
 def test_vms_that_share_an_image_do_not_undo_each_others_marks(rig, a, b, monkeypatch):

@@ -63,8 +63,10 @@ void Fence::set_disks(const std::vector<std::string>& paths,
         return place.file.path() == path ||
                std::filesystem::equivalent(place.file.path(), path, error);
       };
-      if (std::ranges::none_of(places_, is_it))
-        places_.push_back({MarkFile(kind, path), OwnEntry(vm_)});
+      if (std::ranges::any_of(places_, is_it)) continue;
+      MarkFile file(kind, path);
+      const bool locks_image = image_locks_ == ImageLocks::kOurs && file.is_locked_whole(vm_);
+      places_.push_back({std::move(file), OwnEntry(vm_, locks_image)});
     }
   }
 }
@@ -109,7 +111,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   const uint64_t digest = digest_of(state);
   is_source_ = false;
   for (Place& place : places_) {
-    place.entry = OwnEntry(vm_);
+    place.entry = OwnEntry(vm_, place.entry.locks_image());
     place.entry.set_digest(digest);
   }
   // A load that fails is not tried again, and the lock matters only at the start.
@@ -187,7 +189,7 @@ void Fence::handle_stop() {
 bool Fence::lend_images() {
   ScopedLock lock(mutex_);
   lends_images_ |= !is_given_up_ && std::ranges::any_of(places_, [](const Place& place) {
-    return place.file.kind() == Kind::kImage && place.file.is_open();
+    return place.entry.locks_image() && place.file.is_open();
   });
   unlock_unheld();
   return lends_images_;
@@ -377,7 +379,7 @@ void Fence::note_run_where_missing() {
 // A VMM that locks its images itself may unplug one, whose file must not stay open.
 bool Fence::holds(const Place& place) const {
   if (place.file.kind() == Kind::kBackingImage) return false;
-  if (lends_images_ && place.file.kind() == Kind::kImage) return false;
+  if (lends_images_ && place.entry.locks_image()) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
          place.is_left_unguarded;

@@ -63,9 +63,10 @@ class Fence {
   // The same for a VM that runs already, whoever holds the lock.
   void handle_boot();
   void handle_stop();
-  // For a VMM that locks whole images itself, in whose way our locks are. The first lets go of
-  // those until the second, and returns whether there were any. Unless the VM has `started`, the
-  // second also looks for a run meanwhile, after which take() refuses this copy.
+  // For images that this VMM or an earlier one of the VM was seen to lock whole. Our lock is in the
+  // way of that one, which keeps a boot off as well. The first lets go of ours until the second,
+  // and returns whether there were any. Unless the VM has `started`, the second also looks for a
+  // run meanwhile, after which take() refuses this copy.
   bool lend_images();
   void reclaim_images(bool started);
   // Call it after set_disks() has added one. A VM that stands still marks that as it starts.

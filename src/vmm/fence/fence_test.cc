@@ -18,6 +18,13 @@ using Vmm = std::unique_ptr<Fence>;
 std::span<const std::byte> bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
 std::string refusal(const Result<>& result) { return result ? "" : result.error().message; }
 
+Fd lock_whole(const fs::path& image) {
+  Fd file(::open(image.c_str(), O_RDWR | O_CLOEXEC));
+  struct flock all{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  EXPECT_EQ(::fcntl(file.get(), F_OFD_SETLK, &all), 0);
+  return file;
+}
+
 // The mark is on a disk's image, or else in a directory.
 class FenceTest : public testing::TestWithParam<MarkFile::Kind> {
  protected:
@@ -273,7 +280,17 @@ TEST_P(FenceTest, AFullMarkThatComesBackOldRefusesNothing) {
 
 TEST_P(FenceTest, AResumeThatFailsKeepsTheLock) {
   Vmm owner = boot();
-  owner->lend_images();
+  EXPECT_FALSE(owner->lend_images());
+  EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
+}
+
+TEST_P(FenceTest, OrTakesItBackFromAVmmThatLocksItsWholeImage) {
+  Fd own = lock_whole(shared_.write("disk", ""));
+  pause(boot(), "state");
+  own = {};
+  Vmm owner = load("state");
+  ASSERT_TRUE(owner->start());
+  ASSERT_EQ(owner->lend_images(), uses_image());
   owner->reclaim_images(/*started=*/false);
   EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
   if (!owner->lend_images()) return;
@@ -303,9 +320,7 @@ TEST(Fence, OneSharedDiskAmongOthersIsEnough) {
 
 TEST(Fence, AVmmMayLockItsWholeImageItself) {
   ScratchDir storage;
-  Fd own(::open(storage.write("disk", "").c_str(), O_RDWR | O_CLOEXEC));
-  struct flock all{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  ASSERT_EQ(::fcntl(own.get(), F_OFD_SETLK, &all), 0);
+  const Fd own = lock_whole(storage.write("disk", ""));
   Fence source("db", 0, Fence::ImageLocks::kOurs, ""), other("db", 0, Fence::ImageLocks::kOurs, "");
   for (Fence* fence : {&source, &other}) fence->set_disks({storage / "disk"});
   ASSERT_TRUE(source.start() && source.begin_pause() && source.handle_saved(bytes("state")));

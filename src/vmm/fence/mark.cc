@@ -14,9 +14,15 @@ uint32_t serial_of(const Mark::Entry& entry) {
   return entry.copy.number % 2 == 0 ? entry.copy.number >> 32 : 0;
 }
 
+constexpr uint64_t kLocksImage = 4;  // In a number that has a serial.
+
 }  // namespace
 
 static_assert(std::has_unique_object_representations_v<Mark> && sizeof(Mark) == 776);
+
+bool Mark::Entry::locks_image() const {
+  return serial_of(*this) != 0 && (copy.number & kLocksImage) != 0;
+}
 
 Mark Mark::parse(std::span<const std::byte> bytes) {
   Mark found;
@@ -64,8 +70,8 @@ bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
 
 uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
 
-uint64_t Mark::draw_number(uint32_t random) const {
-  return uint64_t{last_serial() + 1} << 32 | random << 2 | 2;
+uint64_t Mark::draw_number(uint32_t random, bool locks_image) const {
+  return uint64_t{last_serial() + 1} << 32 | random << 3 | (locks_image ? kLocksImage : 0) | 2;
 }
 
 // The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.

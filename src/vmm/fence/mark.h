@@ -27,6 +27,8 @@ class Mark {
     uint32_t vm = 0;
     uint32_t is_stale = 0;
 
+    // Whether the VM's VMMs lock the whole image by themselves.
+    bool locks_image() const;
     bool operator==(const Entry&) const = default;
   };
 
@@ -45,7 +47,7 @@ class Mark {
   bool has_gained(uint32_t vm, const Mark& earlier) const;
 
   // For an entry that is about to be added.
-  uint64_t draw_number(uint32_t random) const;
+  uint64_t draw_number(uint32_t random, bool locks_image) const;
   // Adds the copy, or gives one that is there its digest.
   void note(uint32_t vm, Copy copy);
   // `number` is that of the one copy of the VM to be spared, or 0.

@@ -108,6 +108,11 @@ MarkFile::Holder MarkFile::find_holder(uint32_t vm) const {
   return kind_ == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kThisVmm;
 }
 
+bool MarkFile::is_locked_whole(uint32_t vm) const {
+  const Result<MarkFile> unlocked = open();
+  return unlocked && unlocked->find_holder(vm) == Holder::kThisVmm;
+}
+
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
   const MarkFile unlocked = PF_TRY(open());
   // Any lock empties an NFS client's cache, and this one is in nobody's way.

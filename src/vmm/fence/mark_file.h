@@ -31,6 +31,9 @@ class MarkFile {
   // Who is in the way of the VM's lock. A reader's lock on the whole file hides any other.
   enum class Holder : uint8_t { kNobody, kAnotherVmm, kAReader, kThisVmm };
 
+  // Whether a writer has locked all of it, as some VMMs do while their VM runs.
+  bool is_locked_whole(uint32_t vm) const;
+
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
     Mark mark;

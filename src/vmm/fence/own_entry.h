@@ -10,7 +10,11 @@ namespace pageferry::fence {
 // guest runs, so a stop needs no write, and any later run elsewhere makes it stale.
 class OwnEntry {
  public:
-  explicit OwnEntry(uint32_t vm) : vm_(vm) {}
+  explicit OwnEntry(uint32_t vm, bool locks_image = false) : vm_(vm), locks_image_(locks_image) {}
+
+  // Whether the VMM locks the whole image by itself. A destination also learns that from the entry
+  // of its source.
+  bool locks_image() const { return locks_image_; }
 
   // The copy is that saved state, which other VMMs may hold too.
   void set_digest(uint64_t digest) { copy_.digest = digest; }
@@ -33,6 +37,7 @@ class OwnEntry {
   void add(Mark& mark, uint64_t digest);
 
   uint32_t vm_;
+  bool locks_image_;
   Copy copy_;
   uint64_t drawn_ = 0;  // It becomes the copy's number once a mark has it.
   std::optional<Mark> first_named_in_;

@@ -87,7 +87,8 @@ void VmFence::will_run() {
   if (fence_) retry_if_short([this] { fence_->handle_start(); });
 }
 
-// A VMM that locks a whole image fails on our lock. Nothing tells beforehand whether it is one.
+// A VMM that locks a whole image fails on our lock. The first call is made with that all the same,
+// since a destination need not lock as its source did.
 int VmFence::resume() {
   int status = options_.callbacks.resume(options_.context);
   if (status == 0 || !fence_ || !retry_if_short([this] { return fence_->lend_images(); }))
