@@ -12,6 +12,6 @@ Found by four independent testers. With the fence's directory, a guest was stopp
 
 **A bug that this caused.** An independent tester booted an image that a mirror had left behind. The fence still read it, and refused the true guest's `cont`. Before it refuses a start, the adapter now lists the disks again.
 
-**What is left.** That tester also found that a copy which comes by QEMU's own migration or `virsh restore` has no entry until it runs, so it is taken for fresh.
+**What is left.** That tester also found that a copy which comes by QEMU's own migration or `virsh restore` [had no entry](restored-domain-has-no-entry.md), and that this [makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md).
 
 **Tests.** [test_qemu_fence_stops.py](../../../tests/test_qemu_fence_stops.py), and `AGuestThatIsStoppedIsStaleAfterABoot`.

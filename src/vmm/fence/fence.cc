@@ -84,10 +84,8 @@ Result<> Fence::begin_pause() {
   ScopedLock lock(mutex_);
   is_source_ = true;
   const bool runs = state_ != State::kStopped;
-  Result<> noted = at_each_place([&](Place& place) {
-    if (runs) return note_run_at(place);
-    return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_pause(mark); });
-  });
+  Result<> noted =
+      at_each_place([&](Place& place) { return runs ? note_run_at(place) : note_pause_at(place); });
   unlock_unheld();
   return noted;
 }
@@ -176,7 +174,12 @@ void Fence::handle_start() {
 void Fence::handle_boot() {
   ScopedLock lock(mutex_);
   state_ = State::kRunning;
-  note_run_where_missing();
+  name_copy_where_missing();
+}
+
+void Fence::handle_arrival() {
+  ScopedLock lock(mutex_);
+  if (state_ == State::kStopped) name_copy_where_missing();
 }
 
 // It writes nothing: a host that has lost its lock would write late, and pass for fresh.
@@ -208,7 +211,7 @@ void Fence::reclaim_images(bool started) {
 
 void Fence::handle_plug() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kRunning) note_run_where_missing();
+  if (state_ == State::kRunning) name_copy_where_missing();
 }
 
 Result<> Fence::renew() {
@@ -306,6 +309,10 @@ Result<> Fence::take_at(Place& place) const {
   return update(place, Purpose::kRehearsal, [](Mark&) {});
 }
 
+Result<> Fence::note_pause_at(Place& place) const {
+  return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_pause(mark); });
+}
+
 Result<> Fence::note_run_at(Place& place) const {
   PF_TRY(update(place, Purpose::kRun, [&](Mark& mark) { place.entry.note_run(mark); }));
   if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage)
@@ -367,11 +374,12 @@ Result<> Fence::note_run() {
   return {};
 }
 
-// The guest runs already, so nothing can be refused.
-void Fence::note_run_where_missing() {
+// The copy is here already, so nothing can be refused.
+void Fence::name_copy_where_missing() {
   for (Place& place : places_) {
     if (place.names_copy || place.file.kind() == Kind::kBackingImage) continue;
-    if (Result<> noted = note_run_at(place); !noted) place.note(noted);
+    Result<> noted = state_ == State::kRunning ? note_run_at(place) : note_pause_at(place);
+    if (!noted) place.note(noted);
   }
   unlock_unheld();
 }

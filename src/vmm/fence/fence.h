@@ -46,6 +46,8 @@ class Fence {
   Result<> handle_saved(std::span<const std::byte> state);
   // At a destination, before the state is loaded.
   Result<> expect(std::span<const std::byte> state);
+  // For a VM that has come without that, by the VMM's own means. Any later run makes it stale.
+  void handle_arrival();
 
   // Whether this copy could start now.
   Result<> check();
@@ -102,6 +104,7 @@ class Fence {
   Result<> update(Place& place, Purpose purpose, const std::function<void(Mark&)>& change) const;
   Result<> look_below(Place& place) const;
   Result<> take_at(Place& place) const;
+  Result<> note_pause_at(Place& place) const;
   Result<> note_run_at(Place& place) const;
 
   Result<> lock(Place& place) const;
@@ -115,7 +118,7 @@ class Fence {
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
-  void note_run_where_missing() PF_REQUIRES(mutex_);
+  void name_copy_where_missing() PF_REQUIRES(mutex_);
   bool holds(const Place& place) const PF_REQUIRES(mutex_);
   void unlock_unheld() PF_REQUIRES(mutex_);
   void sum_up_troubles() PF_REQUIRES(mutex_);

@@ -5,6 +5,7 @@
 #include <sys/xattr.h>
 
 #include <memory>
+#include <utility>
 
 #include "os/scratch_dir.h"
 
@@ -212,6 +213,16 @@ TEST_P(FenceTest, AGuestThatIsStoppedIsStaleAfterABoot) {
     boot();
     EXPECT_THAT(refusal(stopped->begin_pause()), HasSubstr("is stale"));
     EXPECT_THAT(refusal(stopped->start()), HasSubstr("is stale"));
+  }
+}
+
+TEST_P(FenceTest, OfACopyThatCameByOtherMeansAndItsSourceOnlyTheFirstStarts) {
+  for (bool goes_back : {false, true}) {
+    Vmm source = boot(), arrived = vmm();
+    source->handle_stop();
+    arrived->handle_arrival();
+    EXPECT_EQ(refusal(std::exchange(goes_back ? source : arrived, nullptr)->start()), "");
+    EXPECT_THAT(refusal((goes_back ? arrived : source)->start()), HasSubstr("is stale"));
   }
 }
 

@@ -47,6 +47,7 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
 }
 
 Result<> RunFence::take_for_opening_disks() {
+  is_of_a_boot_ = true;
   auto* add_notifier = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
   if (add_notifier == nullptr) return {};  // The gate refuses such a QEMU.
   machine_built_.fence = this;

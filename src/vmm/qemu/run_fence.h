@@ -21,6 +21,7 @@ class RunFence final : public fence::Fence {
   // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
   // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.
   Result<> take_for_opening_disks();
+  bool is_of_a_boot() const { return is_of_a_boot_; }
 
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
@@ -59,6 +60,7 @@ class RunFence final : public fence::Fence {
 
   Gate& gate_;
   const Exports qemu_;
+  bool is_of_a_boot_ = false;
   bool is_renewing_ = false;  // Under QEMU's big lock.
   std::atomic<bool> knows_disks_ = false;
   std::atomic<bool> has_refused_resume_ = false;

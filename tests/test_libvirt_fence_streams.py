@@ -1,0 +1,63 @@
+"""The fence of a suspended domain that QEMU's own stream carries to another QEMU."""
+
+import contextlib
+
+import pytest
+from known import known_issue, the_known_issue
+from libvirt import Cloud, VirshError
+from rig import wait_until
+from test_libvirt import moved
+from test_qemu_fence_stops import domain_with_a_directory
+
+pytestmark = pytest.mark.heavy
+
+
+class Suspended:
+    def __init__(self, rig):
+        self.cloud = Cloud(rig)
+        self.here, self.there = self.cloud.hosts("alpha", "beta")
+        self.domain, self.twin = domain_with_a_directory(rig, self.cloud)
+        self.here.virsh("create", self.domain.xml())
+        self.here.virsh("suspend", "db1")
+
+    def carry(self, how):
+        if how == "restore":
+            self.here.virsh("save", "db1", file := self.cloud.storage / "saved")
+            wait_until(lambda: not self.here.agent.vms(), "the agent to notice")
+            self.here.virsh("restore", file)
+        else:
+            moved(self.domain, self.here, self.there, "--parallel")
+            self.here, self.there = self.there, self.here
+        wait_until(self.here.agent.vms, "the domain to attach")
+
+    def make_stale(self):
+        self.domain.fields["disk"] = self.twin
+        self.there.virsh("create", self.domain.xml())
+        self.there.virsh("destroy", "db1")
+        with pytest.raises(VirshError, match="this copy is stale"):
+            self.here.virsh("resume", "db1")
+
+
+@pytest.mark.parametrize("how", ["restore", "parallel"])
+def test_a_suspended_domain_is_stale_after_a_later_boot(rig, how):
+    (vm := Suspended(rig)).carry(how)
+    vm.make_stale()
+
+
+def test_without_one_it_resumes(rig):
+    vm = Suspended(rig)
+    for how in "restore", "parallel":
+        vm.carry(how)
+    vm.here.virsh("resume", "db1")
+    assert vm.here.virsh("domstate", "db1") == "running"
+
+
+@known_issue("QEMU's own stream makes a stale copy fresh")
+@pytest.mark.parametrize("how", ["restore", "parallel"])
+def test_a_stale_domain_stays_so(rig, how):
+    (vm := Suspended(rig)).make_stale()
+    vm.carry(how)
+    with contextlib.suppress(VirshError):
+        vm.here.virsh("resume", "db1")
+    with the_known_issue():
+        assert vm.here.virsh("domstate", "db1") == "paused"
