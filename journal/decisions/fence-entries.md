@@ -18,4 +18,4 @@ So stale entries without a digest go first: their one holder has seen them, and 
 
 ## Numbers
 Each place draws its own. With one number for all, a clone that had been booted and was then plugged into its original would have called that stale.
-A number is even, and has a serial in its upper half. 17adea34 draws odd ones and only compares them, so the format is unchanged. A counter was once rejected because it is copied with an image. This one decides only whether a missing entry was pushed out, where every full mark used to refuse.
+A number is even, and has a serial in its upper half. One bit says that [the VMM locks the whole image](../bugs/ownership/failed-resume-lets-a-boot-in.md). 17adea34 draws odd ones and only compares them, so the format is unchanged. A counter was once rejected because it is copied with an image. This one decides only whether a missing entry was pushed out, where every full mark used to refuse.

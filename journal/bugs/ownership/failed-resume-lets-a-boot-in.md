@@ -16,4 +16,4 @@ A destination sees its source's lock as it attaches, or reads a bit in the numbe
 - A VMM that locks nothing is taken for one that does, if an earlier VMM of the same boot did, or another program held such a lock as it attached.
 - A VMM that was never seen with its lock is locked out, as under 17adea34.
 
-**Tests.** `test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails` in [test_fence_locks.py](../../../tests/test_fence_locks.py), and `AResumeThatFailsKeepsTheLock`. `test_a_boot_ahead_of_a_vmms_own_lock_keeps_that_vmm_out` is expected to fail for a boot that ends.
+**Tests.** `test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails` in [test_fence_locks.py](../../../tests/test_fence_locks.py), and `AResumeThatFailsKeepsTheLock`. `test_a_boot_ahead_of_a_vmms_own_lock_keeps_that_vmm_out` is expected to fail for a boot that ends. So is `test_a_vmm_keeps_the_lock_though_its_source_locked_the_whole_image` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py).

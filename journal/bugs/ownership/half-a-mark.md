@@ -12,4 +12,4 @@ Found by an independent tester. A VM had two disks, and writes to the second hun
 
 **What is left.** Storage that begins to hang between the two writes. No write is atomic with another or with the guest's first instruction, so a death there has to refuse a sound copy or admit a stale one. The copy is kept, and removing the mark frees it.
 
-**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py).
+**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py). `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.

@@ -11,4 +11,4 @@ The old descriptor is tried first, since to close one drops the `lockf()` locks 
 
 **What is left.** A boot gets in while the lock is gone: a host that is cut off looks dead, and only cutting its power or disks helps. Both copies then run until the first can read the mark. A VMM other than QEMU is not stopped, QEMU's own locks on images are not renewed, and the listing is still as of the latest move. It was not tried on NFS.
 
-**Tests.** `test_a_lock_that_the_storage_drops_is_taken_again` and `test_qemu_stops_its_guest_if_a_boot_was_quicker` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_a_lock_that_the_storage_drops_is_taken_again` and `test_qemu_stops_its_guest_if_a_boot_was_quicker` in [test_fence_locks.py](../../../tests/test_fence_locks.py). `test_no_boot_gets_in_while_the_lock_is_gone` and `test_a_vmm_on_the_c_api_stops_its_guest_after_such_a_boot` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) are expected to fail.
