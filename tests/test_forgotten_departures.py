@@ -1,0 +1,91 @@
+"""A source refuses to boot a VM that has just left it, so long as the VM's new host answers."""
+
+import os
+
+import pytest
+from known import known_issue, the_known_issue
+from relay import nothing
+from rig import RigError, wait_until
+from staging import SMALL, Staged
+from support import assert_runs_on
+from tenant import Tenant
+from test_boot_guard import await_no_notice
+from test_boots_after_the_handover import lose_the_ledger
+from test_fence import moved
+from test_second_attempt import kill
+from test_stale_copies import strand_at_the_source
+
+pytestmark = pytest.mark.heavy
+
+STRANGER = 4242
+
+
+def assert_no_second_copy(rig, vm, source, running):
+    """A supervisor starts the VM again, once no open move stands in its way."""
+    await_no_notice(source)
+    second = None
+    try:
+        second = rig.vm(SMALL, name=vm.name).boot(source)
+    except RigError as refusal:
+        assert "would run twice" in str(refusal)
+    if second:
+        assert_runs_on(second)
+    assert_runs_on(running)
+    with the_known_issue():
+        assert not second, "the VM runs twice"
+
+
+@known_issue("a source that hears of the arrival after abandon notes no departure")
+def test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned(rig, a, b):
+    with Staged(rig, a, b) as move:
+        strand_at_the_source(move)
+        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
+        move.go_on()
+        wait_until(lambda: "b has it" in a.status(move.id).reason, "a to hear that b has the VM")
+        wait_until(lambda: not a.vms(), "the source's VMM to exit")
+        assert_no_second_copy(rig, move.vm, a, move.arriving)
+
+
+@known_issue("a destination that waits for its disk denies that the VM runs there")
+def test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded(rig, a, b):
+    disk = b.config["state_dir"]
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        wait_until((disk / f"{move.id}.migration").exists, "the move's first record")
+        os.mkfifo(disk / "migration.draft")  # The next write of a record hangs.
+        try:
+            move.relay.hold(nothing)
+            b.wait(move.id, lambda now: "the disk here" in now.waiting_for)
+            lose_the_ledger(move, "the host reboots")
+            move.go_on()
+            assert_no_second_copy(rig, move.vm, a, move.arriving)
+        finally:
+            b.kill()
+
+
+@known_issue("an earlier move that ends late overwrites where the VM went")
+def test_no_boot_of_a_vm_whose_earlier_move_has_ended_late(rig, a, b):
+    c = rig.host("c")
+    with Staged(rig, a, b) as move:
+        move.reach("finish").cut_off()
+        kill(move.leaving, a)
+        assert b.wait(move.id).outcome == "completed"
+        moved(move.vm, b, a)
+        on_c = moved(move.vm, a, c)
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        assert_no_second_copy(rig, move.vm, a, on_c)
+
+
+def test_no_boot_of_a_vm_whose_name_a_stranger_has_claimed(rig, b):
+    a, vm = rig.host("a", {"local.vmm_users": [STRANGER]}), rig.vm(SMALL)
+    vm.boot(a)
+    on_b = moved(vm, a, b)
+    await_no_notice(a)
+    assert b.stop() == 0
+    assert not Tenant(rig, STRANGER, vm.memory, name=vm.name).start().attach(a)
+    b.start()
+    wait_until(lambda: vm.name in b.vms(), "the VM to attach again")
+    assert a.stop() == 0
+    a.start()
+    assert_no_second_copy(rig, vm, a, on_b)
