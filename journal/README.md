@@ -20,10 +20,15 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A move that fails in the blackout leaves the domain defined at the destination](bugs/libvirt/definition-left-at-the-destination.md): open.
 - [Preallocated memory on small pages arrives thin](bugs/libvirt/preallocated-memory-arrives-thin.md): open.
 - [A restart of the agent forgets an accepted `postcopy` of a domain](bugs/libvirt/restart-forgets-an-order-of-postcopy.md): open.
+- [An earlier move that ends late overwrites where the VM went](bugs/ownership/earlier-move-overwrites-a-departure.md): open.
 - [A launch that has failed bars a boot, with a false reason](bugs/ownership/failed-launch-bars-a-boot.md): open.
 - [A source's VMM that is killed at the fence, after its save, loses the VM](bugs/ownership/killed-at-the-fence-after-the-save.md): open.
+- [A source that hears of the arrival after `abandon` boots the VM again](bugs/ownership/late-arrival-notes-no-departure.md): open.
+- [QEMU's own stream makes a stale copy fresh](bugs/ownership/qemus-stream-makes-a-copy-fresh.md): open.
 - [A `take-back` that the fence refuses loses the VM](bugs/ownership/refused-take-back-loses-the-vm.md): open.
 - [`RUNS TWICE` is said of a VM that the fence has kept from that](bugs/ownership/runs-twice-said-though-the-fence-held.md): open.
+- [A destination that waits for its disk denies that the VM runs there](bugs/ownership/slow-disk-hides-a-running-vm.md): open.
+- [A boot that has waited runs on a qcow2's old tables](bugs/ownership/waiting-boot-has-old-tables.md): open.
 - [The checksum that an e1000e fills in does not arrive](bugs/qemu/e1000e-checksums-not-logged.md): open.
 - [A read error within QEMU's activation of a qcow2 costs the running VM](bugs/qemu/error-in-the-activation-drops-a-qcow2.md): open.
 - [A dry run promises a move that the waiting VMM refuses](bugs/reporting/dry-run-does-not-ask-the-waiting-vmm.md): open.
@@ -50,6 +55,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [libvirt gives a shared image back to root if it has not ended the source itself](bugs/libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
 - [A stale copy passes the fence when the VM saves the same state again](bugs/ownership/equal-state-passes-the-fence.md): partly fixed.
+- [A resume that fails once lets a boot in, and the VM runs twice](bugs/ownership/failed-resume-lets-a-boot-in.md): partly fixed.
 - [The fence locks out a VMM that locks its whole image](bugs/ownership/fence-locks-out-its-vmm.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](bugs/ownership/half-a-mark.md): partly fixed.
 - [A boot that the fence refuses has already written the running VM's disk](bugs/ownership/refused-boot-writes-the-disk.md): partly fixed.
@@ -65,7 +71,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (103), [qemu](bugs/qemu/README.md) (63), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (27), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
+All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (110), [qemu](bugs/qemu/README.md) (63), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
 <!-- to here -->
 
 ## The rest

@@ -4,12 +4,18 @@
 
 | bug | state |
 | --- | --- |
+| [An earlier move that ends late overwrites where the VM went](earlier-move-overwrites-a-departure.md) | open |
 | [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | open |
 | [A source's VMM that is killed at the fence, after its save, loses the VM](killed-at-the-fence-after-the-save.md) | open |
+| [A source that hears of the arrival after `abandon` boots the VM again](late-arrival-notes-no-departure.md) | open |
+| [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | open |
 | [A `take-back` that the fence refuses loses the VM](refused-take-back-loses-the-vm.md) | open |
 | [`RUNS TWICE` is said of a VM that the fence has kept from that](runs-twice-said-though-the-fence-held.md) | open |
+| [A destination that waits for its disk denies that the VM runs there](slow-disk-hides-a-running-vm.md) | open |
+| [A boot that has waited runs on a qcow2's old tables](waiting-boot-has-old-tables.md) | open |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
 | [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | partly fixed |
+| [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | partly fixed |
 | [The fence locks out a VMM that locks its whole image](fence-locks-out-its-vmm.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
@@ -76,6 +82,7 @@
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
 | [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |
+| [A suspended domain that came by QEMU's own stream has no fence](restored-domain-has-no-entry.md) | fixed |
 | [The library marks a run and calls `resume` after the VMM has detached](resume-after-a-detach.md) | fixed |
 | [After a DIMM that could not be followed, `virsh resume` aborted QEMU](resume-used-a-freed-vm.md) | fixed |
 | [A VM that had been resumed was called `STILL PAUSED`, and could not be moved](resumed-vm-called-still-paused.md) | fixed |

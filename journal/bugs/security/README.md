@@ -26,6 +26,7 @@
 | [A VMM that flipped bits in its ledger crashed the agent](ledger-changed-between-two-reads.md) | fixed |
 | [Any local user could keep all VMMs from the agent](local-user-kept-vmms-out.md) | fixed |
 | [One VMM could attach any number of times](one-vmm-attached-many-times.md) | fixed |
+| [A caller who was refused erased where a VM went](refused-caller-erases-a-departure.md) | fixed |
 | [VMMs that were about to be refused filled the agent's address space](refused-vmms-took-address-space.md) | fixed |
 | [`systemctl reload` succeeded though the agent had refused the files](reload-succeeded-though-refused.md) | fixed |
 | [A revocation fails the moves that a host makes with its new certificate](revocation-goes-by-name.md) | fixed |
