@@ -1,5 +1,6 @@
 """No VM boots on a host that has a move of it open, and a refusal costs that move nothing."""
 
+import contextlib
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,7 +9,8 @@ from threading import Event
 import pytest
 from boots import assert_no_boot, boot
 from fake_vmm import FakeVmm
-from rig import wait_until
+from known import known_issue, the_known_issue
+from rig import RigError, wait_until
 from staging import Staged, restart
 from support import assert_healthy, assert_runs_on
 from test_last_word import stall
@@ -139,3 +141,15 @@ def test_the_notice_of_a_move_without_a_ledger_goes_when_that_is_abandoned(rig, 
         a.abandon(move.id)
         await_no_notice(a)
         assert_runs_on(boot(rig, move, a))
+
+
+@known_issue("a move's notice goes before the other host has heard of the end")
+def test_no_boot_gets_in_beside_an_arrived_vm_whose_source_has_yet_to_hear(rig, a, b):
+    with Staged(rig, a, b) as move:
+        b.wait(move.reach("finish").id)
+        b.kill()
+        twin = None
+        with contextlib.suppress(RigError):
+            twin = boot(rig, move, b)
+        with the_known_issue():
+            assert not twin

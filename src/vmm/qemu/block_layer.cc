@@ -276,9 +276,11 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     drive.is_flash = device.starts_with("/machine/system.flash");
     drive.address = take_text(exports.qdev_get_dev_path(qemu().device(backend)));
     if (drive.address.empty()) drive.address = qemu().backend_name(backend);
-    if (drive.address.empty()) drive.address = device;
     std::vector<BdrvChild*> chain = chain_of(backend);
     for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
+    // QEMU numbers devices without an id by their places in its command line.
+    if (device.starts_with("/machine/peripheral-anon/")) device = drive.images[0].traits.name;
+    if (drive.address.empty()) drive.address = device;
     drive.traits.is_raw =
         driver_of(chain[0]->node) == "raw" || storage_of(chain[0]->node) == chain[0]->node;
     drive.traits.is_copied = is_mirrored(backend);
