@@ -24,13 +24,16 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A launch that has failed bars a boot, with a false reason](bugs/ownership/failed-launch-bars-a-boot.md): open.
 - [A source's VMM that is killed at the fence, after its save, loses the VM](bugs/ownership/killed-at-the-fence-after-the-save.md): open.
 - [A source that hears of the arrival after `abandon` boots the VM again](bugs/ownership/late-arrival-notes-no-departure.md): open.
+- [A move's notice goes before the other host has heard of the end](bugs/ownership/notice-goes-at-the-local-ending.md): open.
 - [QEMU's own stream makes a stale copy fresh](bugs/ownership/qemus-stream-makes-a-copy-fresh.md): open.
 - [A `take-back` that the fence refuses loses the VM](bugs/ownership/refused-take-back-loses-the-vm.md): open.
 - [`RUNS TWICE` is said of a VM that the fence has kept from that](bugs/ownership/runs-twice-said-though-the-fence-held.md): open.
 - [A destination that waits for its disk denies that the VM runs there](bugs/ownership/slow-disk-hides-a-running-vm.md): open.
 - [A boot that has waited runs on a qcow2's old tables](bugs/ownership/waiting-boot-has-old-tables.md): open.
+- [A qcow2's external data file is not compared](bugs/qemu/data-file-is-not-compared.md): open.
 - [The checksum that an e1000e fills in does not arrive](bugs/qemu/e1000e-checksums-not-logged.md): open.
 - [A read error within QEMU's activation of a qcow2 costs the running VM](bugs/qemu/error-in-the-activation-drops-a-qcow2.md): open.
+- [A base with the same data keeps a VM on its host](bugs/qemu/identical-base-is-refused.md): open.
 - [A dry run promises a move that the waiting VMM refuses](bugs/reporting/dry-run-does-not-ask-the-waiting-vmm.md): open.
 - [An ended move says for ever that it waits for the disk](bugs/reporting/ended-move-waited-for-the-disk.md): open.
 - [`pageferry_migrations_total` counts a move twice, or never](bugs/reporting/move-counts-twice-or-never.md): open.
@@ -51,6 +54,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A throttle's `lift` is called while the VM is paused](bugs/service/throttle-is-lifted-in-the-pause.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
+- [Two VMs that just fit a tmpfs cannot arrive together](bugs/transfer/room-counted-twice-as-pages-arrive.md): open.
 - [Two commands by the monitor at the end of a paused move lose the domain](bugs/libvirt/capabilities-by-the-monitor-lose-a-paused-domain.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](bugs/libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
@@ -71,7 +75,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (110), [qemu](bugs/qemu/README.md) (63), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (45).
+All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (111), [qemu](bugs/qemu/README.md) (66), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (46).
 <!-- to here -->
 
 ## The rest

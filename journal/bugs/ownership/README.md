@@ -8,6 +8,7 @@
 | [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | open |
 | [A source's VMM that is killed at the fence, after its save, loses the VM](killed-at-the-fence-after-the-save.md) | open |
 | [A source that hears of the arrival after `abandon` boots the VM again](late-arrival-notes-no-departure.md) | open |
+| [A move's notice goes before the other host has heard of the end](notice-goes-at-the-local-ending.md) | open |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | open |
 | [A `take-back` that the fence refuses loses the VM](refused-take-back-loses-the-vm.md) | open |
 | [`RUNS TWICE` is said of a VM that the fence has kept from that](runs-twice-said-though-the-fence-held.md) | open |

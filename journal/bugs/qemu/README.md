@@ -4,8 +4,10 @@
 
 | bug | state |
 | --- | --- |
+| [A qcow2's external data file is not compared](data-file-is-not-compared.md) | open |
 | [The checksum that an e1000e fills in does not arrive](e1000e-checksums-not-logged.md) | open |
 | [A read error within QEMU's activation of a qcow2 costs the running VM](error-in-the-activation-drops-a-qcow2.md) | open |
+| [A base with the same data keeps a VM on its host](identical-base-is-refused.md) | open |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
@@ -21,6 +23,7 @@
 | [The dirty log was believed for devices that do not mark it](dirty-log-believed-for-any-device.md) | fixed |
 | [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
 | [Two disks changed places in a move](disks-changed-places.md) | fixed |
+| [Disks without ids were compared with each other](disks-without-ids-were-mixed-up.md) | fixed |
 | [An export at a destination that was starting lost flushed writes](early-export-lost-writes.md) | fixed |
 | [A `stop` at a destination that was starting was undone](early-stop-was-undone.md) | fixed |
 | [A disk that the guest ejected in its last moment came back](ejected-disk-came-back.md) | fixed |

@@ -6,6 +6,7 @@
 | --- | --- |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
+| [Two VMs that just fit a tmpfs cannot arrive together](room-counted-twice-as-pages-arrive.md) | open |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
