@@ -17,9 +17,13 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A namesake's move passes for one whose id no planner has heard](bugs/fleet/namesake-passes-for-an-unheard-move.md): open.
 - [An old disk opens an abandoned move again, which blocks a drain and a reboot](bugs/fleet/old-disk-opens-an-abandoned-move.md): open.
 - [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): open.
+- [A user's suspend is laid on an order that has failed](bugs/fleet/suspend-was-laid-on-a-failed-order.md): open.
+- [A safe domain "may have been lost" when libvirtd is not heard](bugs/fleet/unheard-libvirtd-makes-a-false-loss.md): open.
 - [A move that fails in the blackout leaves the domain defined at the destination](bugs/libvirt/definition-left-at-the-destination.md): open.
+- [A late order of postcopy reaches the domain's next move](bugs/libvirt/late-order-reaches-the-next-move.md): open.
 - [Preallocated memory on small pages arrives thin](bugs/libvirt/preallocated-memory-arrives-thin.md): open.
 - [A restart of the agent forgets an accepted `postcopy` of a domain](bugs/libvirt/restart-forgets-an-order-of-postcopy.md): open.
+- [`adopt --undo` leaves its diversion if QEMU was put back by hand](bugs/libvirt/undo-leaves-our-diversion.md): open.
 - [An earlier move that ends late overwrites where the VM went](bugs/ownership/earlier-move-overwrites-a-departure.md): open.
 - [A launch that has failed bars a boot, with a false reason](bugs/ownership/failed-launch-bars-a-boot.md): open.
 - [A source's VMM that is killed at the fence, after its save, loses the VM](bugs/ownership/killed-at-the-fence-after-the-save.md): open.
@@ -36,6 +40,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A base with the same data keeps a VM on its host](bugs/qemu/identical-base-is-refused.md): open.
 - [A dry run promises a move that the waiting VMM refuses](bugs/reporting/dry-run-does-not-ask-the-waiting-vmm.md): open.
 - [An ended move says for ever that it waits for the disk](bugs/reporting/ended-move-waited-for-the-disk.md): open.
+- [A `retry` that fails at once may not say why](bugs/reporting/failed-retry-names-a-closed-lane.md): open.
 - [`pageferry_migrations_total` counts a move twice, or never](bugs/reporting/move-counts-twice-or-never.md): open.
 - [One move has several blackouts](bugs/reporting/one-move-has-several-blackouts.md): open.
 - [A VM that is shut down just before its move is called lost](bugs/reporting/power-off-before-a-move-was-called-lost.md): open.
@@ -58,10 +63,13 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [Two commands by the monitor at the end of a paused move lose the domain](bugs/libvirt/capabilities-by-the-monitor-lose-a-paused-domain.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](bugs/libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
+- [Between two keepers, a source that has handed a VM over admits its boot](bugs/ownership/boot-between-two-keepers.md): partly fixed.
 - [A stale copy passes the fence when the VM saves the same state again](bugs/ownership/equal-state-passes-the-fence.md): partly fixed.
 - [A resume that fails once lets a boot in, and the VM runs twice](bugs/ownership/failed-resume-lets-a-boot-in.md): partly fixed.
 - [The fence locks out a VMM that locks its whole image](bugs/ownership/fence-locks-out-its-vmm.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](bugs/ownership/half-a-mark.md): partly fixed.
+- [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
+- [A boot that is refused destroys the only copy](bugs/ownership/refused-boot-destroyed-the-copy.md): partly fixed.
 - [A boot that the fence refuses has already written the running VM's disk](bugs/ownership/refused-boot-writes-the-disk.md): partly fixed.
 - [A supervisor restarts the source's VMM after the handover, and the VM runs twice](bugs/ownership/restart-after-the-handover.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](bugs/ownership/retry-missed-a-boot.md): partly fixed.
@@ -70,12 +78,13 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): partly fixed.
 - [The vCPUs' vendor, address bits and enlightenments were not compared](bugs/qemu/cpu-settings-were-not-compared.md): partly fixed.
 - [After one read error, a second `cont` ran the guest without its disks](bugs/qemu/second-cont-ran-without-disks.md): partly fixed.
+- [After a restart, an order was judged only when somebody next asked](bugs/reporting/adopted-order-was-judged-late.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (104), [libvirt](bugs/libvirt/README.md) (56), [ownership](bugs/ownership/README.md) (111), [qemu](bugs/qemu/README.md) (66), [reporting](bugs/reporting/README.md) (57), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (46).
+All bugs, by area: [fleet](bugs/fleet/README.md) (106), [libvirt](bugs/libvirt/README.md) (58), [ownership](bugs/ownership/README.md) (111), [qemu](bugs/qemu/README.md) (66), [reporting](bugs/reporting/README.md) (58), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (42), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (46).
 <!-- to here -->
 
 ## The rest

@@ -13,6 +13,8 @@
 | [A namesake's move passes for one whose id no planner has heard](namesake-passes-for-an-unheard-move.md) | open |
 | [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | open |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | open |
+| [A user's suspend is laid on an order that has failed](suspend-was-laid-on-a-failed-order.md) | open |
+| [A safe domain "may have been lost" when libvirtd is not heard](unheard-libvirtd-makes-a-false-loss.md) | open |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
 | [`rollout abort` hid the loss that had paused the rollout](abort-hides-a-loss.md) | fixed |

@@ -5,8 +5,10 @@
 | bug | state |
 | --- | --- |
 | [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | open |
+| [A late order of postcopy reaches the domain's next move](late-order-reaches-the-next-move.md) | open |
 | [Preallocated memory on small pages arrives thin](preallocated-memory-arrives-thin.md) | open |
 | [A restart of the agent forgets an accepted `postcopy` of a domain](restart-forgets-an-order-of-postcopy.md) | open |
+| [`adopt --undo` leaves its diversion if QEMU was put back by hand](undo-leaves-our-diversion.md) | open |
 | [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |

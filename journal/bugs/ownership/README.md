@@ -15,10 +15,13 @@
 | [A destination that waits for its disk denies that the VM runs there](slow-disk-hides-a-running-vm.md) | open |
 | [A boot that has waited runs on a qcow2's old tables](waiting-boot-has-old-tables.md) | open |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
+| [Between two keepers, a source that has handed a VM over admits its boot](boot-between-two-keepers.md) | partly fixed |
 | [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | partly fixed |
 | [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | partly fixed |
 | [The fence locks out a VMM that locks its whole image](fence-locks-out-its-vmm.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
+| [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
+| [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
@@ -34,7 +37,6 @@
 | [A boot that comes just as a move ends passes both guards](boot-as-a-move-ends.md) | fixed |
 | [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](boot-beside-a-paused-vmm.md) | fixed |
 | [A restarted agent admits a boot beside the move's own VMM](boot-beside-an-unheard-vmm.md) | fixed |
-| [Between two keepers, a source that has handed a VM over admits its boot](boot-between-two-keepers.md) | fixed |
 | [A boot was unseen while it waited for a stalled agent](boot-unseen-while-it-waits.md) | fixed |
 | [`cancel VM` was answered from an earlier move's record](cancel-answered-from-an-earlier-move.md) | fixed |
 | [A `cancel` is confirmed, and a `retry` then moves the VM after all](cancel-confirmed-before-the-resume.md) | fixed |
@@ -77,9 +79,7 @@
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
 | [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
-| [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
-| [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
 | [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |

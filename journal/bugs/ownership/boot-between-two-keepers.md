@@ -1,6 +1,6 @@
 # Between two keepers, a source that has handed a VM over admits its boot
 
-**Fixed.** That is for a VM without a manager. A domain needs [the fence](../../decisions/fence.md) for this. It costs nothing.
+**Partly fixed.** That is for a VM without a manager. A domain needs [the fence](../../decisions/fence.md) for this. It costs nothing.
 
 Found by an independent tester, who killed the keeper of a dead VMM twice. A keeper is replaced no sooner than 0.5 s after its start. A boot got in meanwhile, and the agent then completed the move.
 

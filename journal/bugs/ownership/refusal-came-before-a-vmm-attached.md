@@ -1,6 +1,6 @@
 # A restarted destination lets its source resume before it has heard of a boot
 
-**Fixed.** Cost: until the source has had the last word, the VM boots at its destination only if an agent answers. And if a VMM has yet to attach to a restarted destination, a VM whose move has failed there in the pause stays paused for up to `migration.peer_timeout` longer.
+**Partly fixed.** Cost: until the source has had the last word, the VM boots at its destination only if an agent answers. And if a VMM has yet to attach to a restarted destination, a VM whose move has failed there in the pause stays paused for up to `migration.peer_timeout` longer.
 
 Found by an independent tester of [an earlier fix](retry-missed-a-boot.md). The VM was handed over, the destination's VMM died before it had resumed it, and the VM was booted afresh there while the agent was down. The next agent answered the source before the new VMM had attached, and both copies ran.
 

@@ -1,6 +1,6 @@
 # A boot that is refused destroys the only copy
 
-**Fixed.** Cost: if a source's VMM dies in the pause, the VM boots on that host only once the move has ended or has been abandoned.
+**Partly fixed.** Cost: if a source's VMM dies in the pause, the VM boots on that host only once the move has ended or has been abandoned.
 
 Found by an independent tester. The paused VMM died while its host shut down, and a supervisor started it again. The boot was refused, and yet the move ended as `lost`, with "started afresh".
 

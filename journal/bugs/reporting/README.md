@@ -6,6 +6,7 @@
 | --- | --- |
 | [A dry run promises a move that the waiting VMM refuses](dry-run-does-not-ask-the-waiting-vmm.md) | open |
 | [An ended move says for ever that it waits for the disk](ended-move-waited-for-the-disk.md) | open |
+| [A `retry` that fails at once may not say why](failed-retry-names-a-closed-lane.md) | open |
 | [`pageferry_migrations_total` counts a move twice, or never](move-counts-twice-or-never.md) | open |
 | [One move has several blackouts](one-move-has-several-blackouts.md) | open |
 | [A VM that is shut down just before its move is called lost](power-off-before-a-move-was-called-lost.md) | open |
@@ -13,7 +14,7 @@
 | [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | open |
 | [`status VM` is refused once a VM that stayed has exited](status-of-a-name-is-refused.md) | open |
 | [The time left jumps after a restart of the agent](time-left-jumps-after-a-restart.md) | open |
-| [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
+| [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | partly fixed |
 | [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
 | [After a `retry` or a restart, the blackout is too short or laid on the wrong step](blackout-after-a-retry.md) | fixed |

@@ -1,6 +1,6 @@
 # After a restart, an order was judged only when somebody next asked
 
-**Fixed.** Cost: a thread that looks at open orders five times a second.
+**Partly fixed.** The wrong answers remain if the domain is shut down or moved within 200 ms of the command's exit, or while no agent runs. Cost: a thread that looks at open orders five times a second.
 
 Found by an independent tester.
 
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** The first reader judged the order, by where the domain was at that moment.
 
-**Fix.** One thread judges every order as its command exits, whichever agent has started it.
+**Fix.** One thread judges every order soon after its command has exited, whichever agent has started it.
 
 **Tests.** `test_the_next_agent_judges_an_order_as_it_ends_though_nobody_asks` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
