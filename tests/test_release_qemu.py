@@ -7,7 +7,7 @@ from qemu import Client, Shuttle, Site
 from released import install, taken_from
 from rig import wait_until
 from staging import restart
-from test_libvirt import aborted, booted, moved, switched_over
+from test_libvirt import FLAT_OUT, aborted, booted, moved, switched_over
 from test_qemu import SMALL, define
 
 pytestmark = [pytest.mark.heavy, pytest.mark.timeout(900)]
@@ -66,7 +66,10 @@ def test_a_domain_moves_between_a_host_of_the_release_and_one_of_today(rig, prog
     assert_ended("completed", alpha)
     aborted(domain, beta, alpha)
     assert_ended("cancelled", alpha)
-    move = switched_over(domain, beta, alpha)
+    # Without a cap, the rest might cross in the pause.
+    move = switched_over(domain, beta, alpha, "--postcopy-bandwidth", "1")
+    wait_until(lambda: alpha.state("db1") == "running (post-copy)", "postcopy")
+    beta.virsh("migrate-setspeed", "db1", FLAT_OUT, "--postcopy")
     move.succeed()
     assert move.by_pageferry().postcopy_s > 0
     assert_ended("completed", beta)
