@@ -1,9 +1,13 @@
-# A `retry` that fails at once may not say why
+# A `retry` that failed at once did not always say why
 
-**Open.** Found as `test_the_failure_of_a_later_attempt_does_not_speak_for_a_stalled_first_copy` timed out, in 13 of 100 runs on 32 cores at a load of about 100.
+**Fixed.** No cost.
 
-**How it shows.** The destination has no VMM, and the attempt fails within milliseconds. The source's log has that reason, but its `status` never asks for `retry` or `abandon` with it.
+Found as `test_the_failure_of_a_later_attempt_does_not_speak_for_a_stalled_first_copy` timed out, in 13 of 100 runs on 32 cores at a load of about 100.
 
-**Cause,** by reading only. `Source::waiting_for` prefers the latest trouble of any lane to the attempt's failure. A lane that the destination closes a moment later would replace it, and none calls again. That code is as in 17adea34, where this was not tried.
+**How it showed.** The destination has no VMM, and the attempt fails within milliseconds. The source's log had that reason, but its `status` asked for `retry` or `abandon` with that of a closed connection.
 
-That test still expects the right answer, and so can fail a whole run. No test makes the race certain.
+**Cause.** `Source::waiting_for` gives the latest trouble of any lane. The failure uses the operator's word up, so no lane calls again. One that the destination closed a moment later thus had the last word for good.
+
+**Fix.** Once the source waits for an operator, only a status from the destination replaces the reason.
+
+**Test.** `ARetryThatFailsSaysWhyThoughAnotherLaneIsClosedLater` in [handover_test.cc](../../../src/core/migration/handover_test.cc) makes the race certain.

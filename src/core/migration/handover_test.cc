@@ -123,6 +123,19 @@ TEST_F(Handover, ASourceThatIsLeavingItsSecondAttemptBeginsNoThird) {
   EXPECT_FALSE(source_->hello(kUrgentLane, "vm", now_).may_begin);
 }
 
+TEST_F(Handover, ARetryThatFailsSaysWhyThoughAnotherLaneIsClosedLater) {
+  ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kLoad; }));
+  source_->handle_vmm_gone(now_);
+  ASSERT_TRUE(source_->handle_frame(kUrgentLane, wire::Status{kFailed, {7}}, now_));
+  restart_source();
+  ASSERT_TRUE(source_->retry(now_));
+  wire::Status failure{kFailed, {9}, std::string_view("no VMM is waiting")};
+  source_->handle_lane_down(kUrgentLane, source_->handle_frame(kUrgentLane, failure, now_).error(),
+                            now_);
+  source_->handle_lane_down(kBulkLane, fail("the connection was closed").error(), now_);
+  EXPECT_THAT(source_->summary(now_).waiting_for, HasSubstr("(no VMM is waiting)"));
+}
+
 TEST_F(Handover, ALoadThatFailsLeavesAVmThatCanStayAtTheSource) {
   ASSERT_TRUE(run_until([&] { return destination_->next_task() == Task::kLoad; }));
   destination_->handle_loaded(fail("no such device"), now_);
