@@ -244,3 +244,22 @@ def test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits
     alpha.virsh("destroy", "db1")
     cue.touch()
     assert alpha.agent.wait("db1").outcome == "cancelled"
+
+
+SUSPEND = "virsh -c qemu:///system suspend db1"
+GIVE_UP = (
+    f"{MIGRATE} --bandwidth 1 & until virsh -c qemu:///system domjobinfo db1 | grep -q Memory;"
+    "do sleep 0.1; done; virsh -c qemu:///system domjobabort db1; wait"
+)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [SUSPEND, f"{SUSPEND}; {GIVE_UP}", f"{GIVE_UP}; {SUSPEND}"],
+    ids=["without a try", "before its try", "after its try"],
+)
+def test_a_suspend_is_not_laid_on_an_order_that_fails(rig, script):
+    alpha, _ = (cloud := Cloud(rig)).hosts("alpha", "beta", config=moving_by(f"{script}; exit 1"))
+    booted(cloud, memory="private", vcpus=1)
+    assert alpha.agent.cli("migrate", "db1", "--to", "beta").returncode == 10
+    assert alpha.agent.status("db1").guest == "paused"
