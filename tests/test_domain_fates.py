@@ -263,3 +263,14 @@ def test_a_suspend_is_not_laid_on_an_order_that_fails(rig, script):
     booted(cloud, memory="private", vcpus=1)
     assert alpha.agent.cli("migrate", "db1", "--to", "beta").returncode == 10
     assert alpha.agent.status("db1").guest == "paused"
+
+
+def test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed(rig):
+    (alpha,) = (cloud := Cloud(rig)).hosts("alpha", config=moving_by(MIGRATE))
+    booted(cloud, memory="small", vcpus=1)
+    alpha.signal_libvirtd(signal.SIGTERM)
+    for file in ("libvirt-sock-ro", "qemu/driver.pid"):
+        look = [*alpha.wrapper, "test", "-e", f"/run/libvirt/{file}"]
+        wait_until(lambda: subprocess.run(look).returncode, "libvirtd to stop", every=0.1)
+    assert alpha.agent.cli("migrate", "db1", "--to", "beta").returncode == 10
+    assert listed(alpha) == [("failed", "none")]

@@ -307,6 +307,12 @@ bool Domains::has_socket() const {
   return fs::exists(socket(), error);
 }
 
+// One that runs, or was killed, has its pid file.
+bool Domains::is_libvirtd_off() const {
+  std::error_code error;
+  return !has_socket() && !fs::exists(run_dir_ / "driver.pid", error) && !error;
+}
+
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {
   for (const v1::Vm& domain : PF_TRY(list())) {
     if (std::ranges::count(vms, domain.name(), &v1::Vm::name) > 0) continue;

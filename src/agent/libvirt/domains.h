@@ -72,6 +72,8 @@ class Domains {
   Result<bool> has_job(const Qemu& qemu, const std::function<bool()>& is_moot) const;
 
   bool has_socket() const;
+  // Whether it has been stopped in order, and no call would start it.
+  bool is_libvirtd_off() const;
 
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
   Result<> check_all_among(std::span<const v1::Vm> vms);
