@@ -5,7 +5,6 @@ import re
 import time
 
 import pytest
-from known import known_issue, the_known_issue
 from relay import all_but
 from rig import wait_until
 from staging import Staged, restart
@@ -28,20 +27,18 @@ def counted(host):
     return {result: int(count) for result, count in found if count != "0"}
 
 
-@known_issue("a move counts twice")
 def test_a_move_counts_once_though_an_attempt_was_abandoned(rig, a):
     b = scraped_host(rig, "b")
     with Staged(rig, a, b) as move:
         kill_both(move)
         await_the_failure(move)
         wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the abandon")
+        assert counted(b) == {"unknown": 1}
         assert_another_vmm_takes_it(move)
-        wait_until(lambda: "completed" in counted(b), "the count")
-        with the_known_issue():
-            assert counted(b) == {"completed": 1}
+        wait_until(lambda: b.log.read_text().count("migration ended") == 2, "the second record")
+        assert counted(b) == {"unknown": 1}  # A counter never falls.
 
 
-@known_issue("a move whose ending the source had to ask for is not counted")
 def test_a_move_counts_though_its_source_has_lost_the_ledger(rig, b):
     a = scraped_host(rig, "a")
     with Staged(rig, a, b) as move:
@@ -49,11 +46,9 @@ def test_a_move_counts_though_its_source_has_lost_the_ledger(rig, b):
         wait_until(lambda: a.log.read_text().count('"ready"') == 2, "a to be ready")
         move.go_on()
         wait_until(lambda: a.status(move.id).outcome == "completed", "the ending")
-        with the_known_issue():
-            assert counted(a) == {"completed": 1}
+        assert counted(a) == {"completed": 1}
 
 
-@known_issue("a destination gives a blackout of its own for a VM that stayed")
 def test_a_destination_gives_no_other_blackout_for_a_vm_that_stayed(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("state").leaving.ask("on", point="resume", action="1000ms")
@@ -63,11 +58,9 @@ def test_a_destination_gives_no_other_blackout_for_a_vm_that_stayed(rig, a, b):
         move.go_on()
         received = b.wait(move.id)
         assert sent.outcome == "cancelled" and sent.blackout_ms >= 1000
-        with the_known_issue():
-            assert received.blackout_is_unknown
+        assert received.blackout_is_unknown
 
 
-@known_issue("explain has another blackout than status after a restart in the pause")
 def test_explain_has_the_blackout_of_status_after_a_restart_in_the_pause(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("loaded")
@@ -81,8 +74,7 @@ def test_explain_has_the_blackout_of_status_after_a_restart_in_the_pause(rig, a,
         wait_until(lambda: len(move.relay.delivered(StatePart)) > parts, "the state to come again")
         move.assert_moves()
         explained = json.loads(a.cli("--json", "explain", move.id).stdout)["blackout"]
-        with the_known_issue():
-            assert explained["total_ms"] == pytest.approx(a.status(move.id).blackout_ms, abs=1)
+        assert explained["total_ms"] == pytest.approx(a.status(move.id).blackout_ms, abs=1)
 
 
 def test_the_time_in_postcopy_leaves_a_slow_save_out(rig, a):
@@ -115,7 +107,6 @@ def first_guess(move):
     return wait_until(ask, "a guess")
 
 
-@known_issue("the time left jumps after a restart")
 def test_the_time_left_does_not_jump_after_a_restart(rig, a, b):
     with Staged(rig, a, b, spec("256MiB", "4KiB")) as move:
         move.reach("precopy")
@@ -125,5 +116,4 @@ def test_the_time_left_does_not_jump_after_a_restart(rig, a, b):
         time.sleep(before / 4)
         restart(a)
         after = first_guess(move)
-        with the_known_issue():
-            assert after <= before + time.monotonic() - began
+        assert after <= before + time.monotonic() - began

@@ -36,15 +36,13 @@ def await_record_of_ending(host):
     wait_until(lambda: "migration ended" in host.log.read_text(), "the ending to be recorded")
 
 
-@known_issue("an ended move is said to wait for the disk")
 def test_a_move_that_ended_after_a_slow_resume_waits_for_no_disk(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("loaded").leaving.ask("on", point="resume", action="5100ms")  # link.silence
         a.cancel(move.id)
         move.assert_stays("cancelled")
         await_record_of_ending(a)
-        with the_known_issue():
-            assert "disk" not in a.status(move.id).waiting_for
+        assert "disk" not in a.status(move.id).waiting_for
 
 
 @known_issue("status of a name is refused once the VM that stayed has exited")

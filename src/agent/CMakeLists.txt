@@ -7,6 +7,7 @@ pageferry_library(agent
   SOURCES
     config/config.cc
     config/link_rate.cc
+    host/as_shown.cc
     host/census.cc
     host/command.cc
     host/headroom.cc

@@ -71,7 +71,6 @@ Result<v1::Migration> Orders::order(std::string_view id_or_vm, Command command) 
                 "see in the agent's log why it is turned away, or end it first");
   }
   show_as_unknown(known, "abandoned by an operator after its VMM had gone");
-  host_.metrics.count_ending(known);
   Result<> written = host_.history->save(known);
   farewells_.add(known.id());
   PF_TRY(written);

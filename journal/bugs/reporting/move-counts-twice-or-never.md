@@ -1,6 +1,6 @@
 # `pageferry_migrations_total` counts a move twice, or never
 
-**Open.** No cure was tried yet.
+**Fixed.** Cost: a move that was counted as `unknown` stays so, though its true ending comes later.
 
 Found by an independent tester, in 17 of 436 sums of recorded histories.
 - After `abandon` of one attempt and then `retry`, the destination counts both `unknown` and `completed`.
@@ -8,6 +8,8 @@ Found by an independent tester, in 17 of 436 sums of recorded histories.
 
 **Cause.** Each place that closes a record counts for itself. `Stores::stop_awaiting_source` does so for an attempt, and `Farewells::ask` does not.
 
-**What is left to try.** Count in one place, when a record first gets an ending. A counter cannot fall, so `unknown` may need one of its own.
+**Fix.** `History` tells the metrics when a record first gets an outcome, and the five places that counted are gone.
 
-**Tests.** `test_a_move_counts_once_though_an_attempt_was_abandoned` and `test_a_move_counts_though_its_source_has_lost_the_ledger` are expected to fail.
+**What was not chosen.** The tester's case wanted `completed` alone after `abandon` and `retry`. A counter cannot fall, and nobody knows at the `abandon` whether a `retry` will follow. Not counting `unknown` would leave a move that is abandoned for good uncounted. A counter of its own would silence alerts on the released series.
+
+**Tests.** `test_a_move_counts_once_though_an_attempt_was_abandoned` and `test_a_move_counts_though_its_source_has_lost_the_ledger`.

@@ -1,6 +1,6 @@
 # One move has several blackouts
 
-**Open.** No cure was tried yet.
+**Partly fixed.** Both rows of the table are. The hosts can still differ by a few milliseconds.
 
 Found by an independent tester.
 
@@ -11,4 +11,6 @@ Found by an independent tester.
 
 In 170 of 3,348 completed moves the two hosts also differed by over 0.5 ms, even without a fault. The likely cause is the `max` in `Migration::add_edges`. No test shows that.
 
-**Tests.** `test_a_destination_gives_no_other_blackout_for_a_vm_that_stayed` and `test_explain_has_the_blackout_of_status_after_a_restart_in_the_pause` are expected to fail.
+**Fix.** A destination that has heard of the stop counts the VM as paused, and so says that it lacks the resume. After a restart the steps are laid out by a guess, so `explain` fits them to the figure of `status`, and never lets them overrule it.
+
+**Tests.** `test_a_destination_gives_no_other_blackout_for_a_vm_that_stayed` and `test_explain_has_the_blackout_of_status_after_a_restart_in_the_pause`.

@@ -160,7 +160,6 @@ void Stores::stop_awaiting_source(const std::string& id, LastWord why, bool may_
       past.set_reason(
           fmt::format("{} has not confirmed that the VM stayed; {}", past.peer(), past.reason()));
     }
-    host_.metrics.count_ending(as_shown(past));
     return true;
   });
   if (!written) host_.metrics.count_disk_error();

@@ -65,14 +65,10 @@ bool began_before(const v1::Migration& one, const v1::Migration& other) {
   return rank_of(one) < rank_of(other);
 }
 
-void forget_blackout(v1::Migration& migration) {
-  migration.clear_blackout_ms();
-  migration.clear_blackout_is_at_least();
-  migration.set_blackout_is_unknown(true);
-}
-
-std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended, fs::path shown_dir) {
-  std::unique_ptr<History> history(new History(std::move(dir), kept_ended, std::move(shown_dir)));
+std::unique_ptr<History> History::open(fs::path dir, size_t kept_ended, fs::path shown_dir,
+                                       OnEnding on_ending) {
+  std::unique_ptr<History> history(
+      new History(std::move(dir), kept_ended, std::move(shown_dir), std::move(on_ending)));
   if (Result<> made = state_file::make_directory(history->dir_); !made) {
     log::warn("state directory unusable", {{"error", made.error().message}});
   }
@@ -92,6 +88,7 @@ Result<> History::save(const v1::Migration& migration) {
     v1::Migration& known = records_[record.id()];
     if (known.has_namesake()) record.set_has_namesake(true);  // No ledger knows of that.
     known = record;
+    tell_if_ended(record);
   }
   return store(record.id());
 }
@@ -105,8 +102,13 @@ Result<> History::amend(const std::string& id, const std::function<bool(v1::Migr
     if (!change(found->second)) return {};
     amending_.insert(id);
     shown_.note(found->second, had_namesake && !found->second.has_namesake());
+    tell_if_ended(found->second);
   }
   return store(id);
+}
+
+void History::tell_if_ended(const v1::Migration& record) {
+  if (is_closed(record) && ever_ended_.insert(record.id()).second) on_ending_(as_shown(record));
 }
 
 bool History::has_amended(std::string_view id) const {
@@ -285,6 +287,9 @@ void History::load() {
     if (known.phase() != v1::PHASE_ENDED) known = ended;
     last_number_ = std::max(last_number_, place_of(known));
   }
+  for (const auto& [id, record] : records_) {
+    if (is_closed(record)) ever_ended_.insert(id);
+  }
 }
 
 // A source may still need to hear an ending, so a peer with more than its share pushes out only its
@@ -325,6 +330,7 @@ std::optional<std::string> History::take_surplus() {
   };
   std::string id = (*std::ranges::min_element(ended, {}, worth))->id();
   records_.erase(id);
+  ever_ended_.erase(id);
   return id;
 }
 

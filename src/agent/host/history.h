@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "agent/host/as_shown.h"
 #include "agent/host/shown_figures.h"
 #include "base/mutex.h"
 #include "base/result.h"
@@ -29,10 +30,14 @@ class History {
   // Each takes about a MiB, and is of use only while someone still wonders about that migration.
   static constexpr size_t kKeptTraces = 50;
 
+  // Hears once of each migration, just before its first outcome can be read. It must not call back.
+  using OnEnding = std::function<void(const v1::Migration& ended)>;
+
   // Never fails: a damaged file or an unusable directory is logged, and counts as forgotten.
   // `shown_dir` is for ShownFigures.
-  static std::unique_ptr<History> open(std::filesystem::path dir, size_t kept_ended = kKeptEnded,
-                                       std::filesystem::path shown_dir = {});
+  static std::unique_ptr<History> open(
+      std::filesystem::path dir, size_t kept_ended = kKeptEnded,
+      std::filesystem::path shown_dir = {}, OnEnding on_ending = [](const v1::Migration&) {});
 
   // For figures that are about to be shown without being saved. A later agent's record has no less.
   void note_shown(const v1::Migration& migration) { shown_.note(migration); }
@@ -84,10 +89,15 @@ class History {
   std::vector<v1::Migration> of_vm(std::string_view vm) const;
 
  private:
-  History(std::filesystem::path dir, size_t kept_ended, std::filesystem::path shown_dir)
-      : dir_(std::move(dir)), kept_ended_(kept_ended), shown_(std::move(shown_dir)) {}
+  History(std::filesystem::path dir, size_t kept_ended, std::filesystem::path shown_dir,
+          OnEnding on_ending)
+      : dir_(std::move(dir)),
+        kept_ended_(kept_ended),
+        shown_(std::move(shown_dir)),
+        on_ending_(std::move(on_ending)) {}
 
   void load();
+  void tell_if_ended(const v1::Migration& record) PF_REQUIRES(mutex_);
   Result<> store(const std::string& changed);
   Result<> write(const std::string& id) PF_REQUIRES(disk_mutex_);
   bool write_unwritten();
@@ -103,12 +113,14 @@ class History {
   const std::filesystem::path dir_;
   const size_t kept_ended_;
   ShownFigures shown_;
+  const OnEnding on_ending_;
 
   CheckedMutex disk_mutex_;  // Taken before mutex_.
   mutable CheckedMutex recordings_mutex_;
   mutable CheckedMutex mutex_;
   std::map<std::string, v1::Migration, std::less<>> records_ PF_GUARDED_BY(mutex_);
   std::set<std::string, std::less<>> amending_ PF_GUARDED_BY(mutex_);
+  std::set<std::string> ever_ended_ PF_GUARDED_BY(mutex_);
   uint64_t last_number_ PF_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unwritten_ PF_GUARDED_BY(disk_mutex_);  // Ids whose last write failed.
 
@@ -120,8 +132,5 @@ double ended_unix_s(const v1::Migration& record);
 // The order in which migrations began on this host.
 std::pair<uint64_t, int64_t> rank_of(const v1::Migration& record);
 bool began_before(const v1::Migration& one, const v1::Migration& other);
-
-// For a status that lacks an edge of the blackout. A part must not pass for the whole.
-void forget_blackout(v1::Migration& migration);
 
 }  // namespace pageferry

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "agent/host/as_shown.h"
 #include "agent/observing/time_left.h"
 #include "core/ownership/move.h"
 #include "pageferry/v1/agent.pb.h"
@@ -33,13 +34,6 @@ class StatusWriter {
   Rate rate_;
   TimeLeft time_left_;
 };
-
-inline bool has_ended(const v1::Migration& known) { return known.phase() == v1::PHASE_ENDED; }
-
-// An attempt that has failed is no ending while the source may begin another.
-v1::Migration as_shown(v1::Migration status);
-void show_as_unknown(v1::Migration& open, std::string_view why);
-bool awaits_last_word(const v1::Migration& status);
 
 void log_status(std::string_view event, const v1::Migration& status);
 

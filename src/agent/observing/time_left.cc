@@ -33,8 +33,10 @@ std::optional<Duration> TimeLeft::guess(const Summary& summary, Instant now) {
   std::optional<Duration> left =
       summary.record.paused == kNever ? in_precopy(summary, now) : in_postcopy(summary, now);
   if (!left) return shown_;
-  shown_ = shown_ ? std::min(*left, *shown_ + (now - shown_at_)) : *left;
-  shown_at_ = now;
+  const Duration clock = now.time_since_epoch(), last = guess_less_clock_;
+  // A VMM can write anything there.
+  shown_ = last != 0s && last >= -clock ? std::min(*left - clock, last) + clock : *left;
+  guess_less_clock_ = *shown_ - clock;
   return shown_;
 }
 

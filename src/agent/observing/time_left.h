@@ -10,6 +10,9 @@ namespace pageferry {
 // will be, so the guess is rough, but it is steady: it never rises faster than the clock runs.
 class TimeLeft {
  public:
+  // `last` outlives the agent, and is zero until the first guess.
+  explicit TimeLeft(Duration& last) : guess_less_clock_(last) {}
+
   // Empty until there is something to go by, while the migration waits for something or for its
   // guest to write less, and once it has ended.
   std::optional<Duration> guess(const Summary& summary, Instant now);
@@ -24,7 +27,7 @@ class TimeLeft {
 
   std::optional<Sample> since_;  // The first of postcopy.
   std::optional<Duration> shown_;
-  Instant shown_at_;
+  Duration& guess_less_clock_;
 };
 
 }  // namespace pageferry

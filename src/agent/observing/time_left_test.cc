@@ -13,7 +13,8 @@ class TimeLeftTest : public testing::Test {
   }
 
   Summary summary_;
-  TimeLeft time_left_;
+  Duration last_{};
+  TimeLeft time_left_{last_};
 };
 
 TEST_F(TimeLeftTest, DoesNotStartAfreshWithEachPass) {

@@ -71,19 +71,22 @@ constexpr Phrase kSteps[] = {
 };
 const Vocabulary kWords(kSteps, Step::Kind_descriptor);
 
+bool has_restarted(const v1::Facts& facts) {
+  return facts.source().restarted() || facts.destination().restarted();
+}
+
 // Steps are lost with an agent or a disk, and the rest are then laid as close as they can have
 // been.
 bool may_lack_steps(const v1::Recording& recording, const v1::CriticalPath& path) {
-  const v1::Facts& facts = recording.facts();
   return !path.complete() || !path.has_source() || !path.has_destination() ||
-         !recording.debrief().heard_facts() || facts.source().restarted() ||
-         facts.destination().restarted();
+         !recording.debrief().heard_facts() || has_restarted(recording.facts());
 }
 
 // Status has the figure, and the steps only account for it. It has none that is whole if its host
-// lacks an edge. And the last release recorded one without the resume.
-std::optional<double> length_of(const v1::Migration& m, double in_steps_ms) {
-  if (m.blackout_ms() == 0 || m.blackout_is_at_least() || m.blackout_ms() + kEdgeMs < in_steps_ms)
+// lacks an edge. And old records have one without the resume, as steps that are sure can show.
+std::optional<double> length_of(const v1::Migration& m, double in_sure_steps_ms) {
+  if (m.blackout_ms() == 0 || m.blackout_is_at_least() ||
+      m.blackout_ms() + kEdgeMs < in_sure_steps_ms)
     return {};
   return m.blackout_ms();
 }
@@ -128,7 +131,8 @@ void explain_blackout(const v1::MigrationReport& report, v1::Explanation& into) 
   bool is_in_doubt = may_lack_steps(report.recording(), path);
   bool has_arrived = migration.phase() == v1::PHASE_POSTCOPY ||
                      migration.outcome() == v1::OUTCOME_COMPLETED || path.complete();
-  std::optional<double> length = length_of(migration, stopped.total_ms());
+  std::optional<double> length =
+      length_of(migration, has_restarted(report.recording().facts()) ? 0 : stopped.total_ms());
   double missed = is_in_doubt && has_arrived ? length.value_or(0) - stopped.total_ms() : 0;
   if (missed > kEdgeMs + surplus_ms(report.recording().facts(), path)) {
     add_gap(into, "blackout_steps",

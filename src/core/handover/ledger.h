@@ -113,6 +113,7 @@ struct Marks {
   Instant resume_seen;  // The latest that the destination can have resumed it. Only for show.
   uint8_t retired_2 = 0;
   Remark remark = Remark::kNone;  // On its ending. Only through the Ledger's methods.
+  Duration guess_less_clock{};    // The time left that was last shown, less the time then.
 };
 
 // A source's `handed_over` may be of an attempt that it has left.
