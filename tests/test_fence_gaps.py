@@ -48,28 +48,6 @@ def leave_to_the_keeper(a, b, leaving, arriving, move, relay):
     return move
 
 
-@known_issue("a boot that has waited runs on a qcow2's old tables")
-def test_a_boot_that_has_waited_reads_what_was_flushed_meanwhile(rig, a, b, directory):
-    image = create(rig.directory / "disk.qcow2")
-    options = "-drive", f"file={image},if=virtio,file.locking=off"
-    vm, other = stopped(rig, a, QEMU, *options), Counting(rig, b, QEMU, *options, "-S")
-    vm.monitor.execute("cont")
-    for command in "write -P 1 0 512", "flush":
-        vm.human(f'qemu-io virtio0 "{command}"')
-    end(vm)
-
-    def has_the_row():
-        command = ["qemu-io", "-r", "-c", "read -P 1 0 512", image]
-        return subprocess.run(command, capture_output=True).returncode == 0
-
-    assert has_the_row()
-    if not is_refused(lambda: other.monitor.execute("cont")):
-        for command in "write -P 2 512 512", "flush":  # It fills the cluster with what it reads.
-            other.human(f'qemu-io virtio0 "{command}"')
-    with the_known_issue():
-        assert has_the_row()
-
-
 @known_issue("a state that is first loaded in a later pause with the same bytes passes the fence")
 def test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes(rig, a, b, directory):
     c, d, start = rig.host("c"), rig.host("d"), c_vmm(rig, "small_vmm.c")

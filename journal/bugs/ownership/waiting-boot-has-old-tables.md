@@ -1,11 +1,16 @@
 # A boot that has waited runs on a qcow2's old tables
 
-**Open.**
+**Fixed.** Cost: one more write of the mark as a QEMU boots on images with tables. A stopped guest's next `cont` then writes it too. Such a standby has to be started afresh once the VM has run.
 
 Found by an independent tester, with a fence directory and qcow2 on storage where QEMU locks nothing. While the guest was stopped, a boot with `-S` was admitted elsewhere. The guest went on, wrote, flushed and ended. The other's `cont` then succeeded, and read those rows as zeros.
 
-**Cause.** That QEMU read the tables as it opened the image. It lets go of the lock once its machine is built, and has no entry until it runs, so no run makes it stale.
+**Cause.** That QEMU read the tables as it opened the image. It lets go of the lock once its machine is built, and had no entry until it ran, so no run made it stale.
 
-**Why it does not just get an entry.** That has to be written before the lock is let go, when the agent has not admitted the boot yet. A supervisor's refused boots would fill the mark with fresh entries and push out the only copy, as in [an earlier design](half-a-mark.md). A standby on raw disks, which is sound, would be refused too. To compare marks is no cure, since a plain `cont` writes none. Nothing has been tried.
+**Fix.** Before it lets go, it takes an entry, and so it does for an image that is plugged in as it waits. All boots that wait share one, which stands for the disks as they are. Any run makes that stale, also one under 17adea34. A standby on raw disks keeps nothing of them, and takes none.
 
-**Tests.** `test_a_boot_that_has_waited_reads_what_was_flushed_meanwhile` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**What was rejected.** An entry for each boot: a supervisor's refused boots would push out the only copy, as in [an earlier design](half-a-mark.md). To compare marks is no cure, since a plain `cont` writes none.
+A shared entry on the image below a snapshot would have passed for [a run there](boot-below-a-snapshot.md), so that look leaves it out.
+
+**A limit.** Without a directory the images are known only once they are open. With `locking=off`, a run that ends in the moment between the two is missed.
+
+**Tests.** [test_fence_waiting_boots.py](../../../tests/test_fence_waiting_boots.py), `ABootThatHasOpenedItsDisksIsStaleAfterAnyRun` and `BootsThatNeverRunShareOneEntry`.

@@ -121,6 +121,16 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   return seen;
 }
 
+Result<> Fence::check_not_stale() {
+  ScopedLock lock(mutex_);
+  if (state_ != State::kStopped) return {};
+  for (Place& place : places_) {
+    std::ignore = place.file.kind() == Kind::kBackingImage ? look_below(place) : look_at(place);
+    PF_TRY(check_fresh(place));
+  }
+  return {};
+}
+
 Result<> Fence::check() {
   ScopedLock lock(mutex_);
   return state_ == State::kStopped ? look_at_all() : Result<>();
@@ -180,6 +190,15 @@ void Fence::handle_boot() {
 void Fence::handle_arrival() {
   ScopedLock lock(mutex_);
   if (state_ == State::kStopped) name_copy_where_missing();
+}
+
+Result<> Fence::handle_opening() {
+  ScopedLock lock(mutex_);
+  Result<> noted = at_each_place([this](Place& place) {
+    return update(place, Purpose::kRehearsal, [&](Mark& mark) { place.entry.note_opening(mark); });
+  });
+  unlock_unheld();
+  return noted;
 }
 
 // It writes nothing: a host that has lost its lock would write late, and pass for fresh.
@@ -275,7 +294,7 @@ Result<> Fence::look_at(Place& place) const {
 }
 
 Result<> Fence::look_below(Place& place) const {
-  const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+  const Mark mark = PF_TRY(place.file.look(vm_)).mark.only_copies();
   if (!place.first_seen) place.first_seen = mark;
   return learn(place, mark);
 }

@@ -48,7 +48,12 @@ class Fence {
   Result<> expect(std::span<const std::byte> state);
   // For a VM that has come without that, by the VMM's own means. Any later run makes it stale.
   void handle_arrival();
+  // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.
+  // Any later run makes it stale too. It fails as start() would.
+  Result<> handle_opening();
 
+  // Fails only if a mark shows a later run, or has shown one.
+  Result<> check_not_stale();
   // Whether this copy could start now.
   Result<> check();
   // The same, and if so, nothing else can start before let_go() or handle_stop(). A copy that the

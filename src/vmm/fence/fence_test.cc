@@ -226,6 +226,32 @@ TEST_P(FenceTest, OfACopyThatCameByOtherMeansAndItsSourceOnlyTheFirstStarts) {
   }
 }
 
+TEST_P(FenceTest, ABootThatHasOpenedItsDisksIsStaleAfterAnyRun) {
+  for (bool is_full : {false, true}) {
+    Vmm owner = boot(), early = vmm(), late = vmm(), twin = vmm();
+    if (is_full) fill_mark(owner);
+    owner->handle_stop();
+    ASSERT_TRUE(early->handle_opening() && owner->start());
+    EXPECT_THAT(refusal(late->handle_opening()), HasSubstr("has locked"));
+    owner.reset();
+    ASSERT_TRUE(late->handle_opening() && twin->handle_opening());
+    EXPECT_THAT(refusal(early->start()), HasSubstr("is stale"));
+    EXPECT_EQ(refusal(std::exchange(late, nullptr)->start()), "");
+    EXPECT_THAT(refusal(twin->start()), HasSubstr("is stale"));
+  }
+}
+
+TEST_P(FenceTest, BootsThatNeverRunShareOneEntry) {
+  Vmm source = boot();
+  fill_mark(source);
+  pause(source, "state");
+  ASSERT_TRUE(vmm()->handle_opening());
+  const Mark after_one = back_up();
+  ASSERT_TRUE(vmm()->handle_opening());
+  EXPECT_EQ(back_up(), after_one);
+  EXPECT_EQ(refusal(source->start()), "");
+}
+
 TEST_P(FenceTest, AStopAndAStartLeaveTheMarkAsItIs) {
   Vmm owner = boot();
   const Mark before = back_up();

@@ -14,6 +14,8 @@ uint32_t serial_of(const Mark::Entry& entry) {
   return entry.copy.number % 2 == 0 ? entry.copy.number >> 32 : 0;
 }
 
+bool is_saved(const Mark::Entry& entry) { return entry.copy.digest % 2 != 0; }
+
 constexpr uint64_t kLocksImage = 4;  // In a number that has a serial.
 
 }  // namespace
@@ -57,6 +59,11 @@ const Mark::Entry* Mark::find(uint32_t vm, Copy copy) const {
   return at < kEntries ? &entries_[at] : nullptr;
 }
 
+const Mark::Entry* Mark::find_fresh(uint32_t vm, uint64_t digest) const {
+  const Entry* entry = find(vm, {.digest = digest});
+  return entry != nullptr && entry->is_stale == 0 ? entry : nullptr;
+}
+
 const Mark::Entry* Mark::latest(uint32_t vm) const {
   const auto* found = std::ranges::find(entries_, vm, &Entry::vm);
   return found != entries_.end() ? found : nullptr;
@@ -66,6 +73,13 @@ bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
   const Entry* entry = latest(vm);
   if (entry == nullptr || earlier.find(vm, entry->copy) != nullptr) return false;
   return serial_of(*entry) == 0 || serial_of(*entry) > earlier.last_serial();
+}
+
+Mark Mark::only_copies() const {
+  Mark copies;
+  std::ranges::copy_if(entries_, copies.entries_.begin(),
+                       [](const Entry& one) { return one.copy.digest == 0 || is_saved(one); });
+  return copies;
 }
 
 uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
@@ -78,7 +92,7 @@ uint64_t Mark::draw_number(uint32_t random, bool locks_image) const {
 // A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
 size_t Mark::least_needed() const {
   auto needlessness = [&](const Entry& one) {
-    return std::tuple(one.vm == 0, one.is_stale != 0 && one.copy.digest == 0 && serial_of(one) != 0,
+    return std::tuple(one.vm == 0, one.is_stale != 0 && !is_saved(one) && serial_of(one) != 0,
                       std::ranges::count(entries_, one.vm, &Entry::vm), one.is_stale != 0, &one);
   };
   return std::ranges::max_element(entries_, {}, needlessness) - entries_.begin();

@@ -11,7 +11,10 @@ namespace pageferry::fence {
 // destination begins with only the digest, so nothing but the VM's own state has to travel.
 struct Copy {
   uint64_t number = 0;  // From Mark::draw_number().
-  uint64_t digest = 0;  // Of the saved state.
+  uint64_t digest = 0;  // Of the saved state, and then odd. Or else one of these:
+
+  // The disks as they stand, which a boot has read. All boots that wait share one such entry.
+  static constexpr uint64_t kOpenedDisks = 2;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
@@ -40,11 +43,15 @@ class Mark {
 
   // Each returns null if there is none.
   const Entry* find(uint32_t vm, Copy copy) const;
+  const Entry* find_fresh(uint32_t vm, uint64_t digest) const;
   const Entry* latest(uint32_t vm) const;
   // Only a mark that is full drops entries.
   bool is_full() const { return entries_.back().vm != 0; }
   // Whether the VM's latest entry was added after `earlier` was read.
   bool has_gained(uint32_t vm, const Mark& earlier) const;
+
+  // What is left without the entries that tell of no run or pause.
+  Mark only_copies() const;
 
   // For an entry that is about to be added.
   uint64_t draw_number(uint32_t random, bool locks_image) const;

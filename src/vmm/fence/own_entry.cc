@@ -31,6 +31,14 @@ bool OwnEntry::has_rival(const Mark& mark) const {
   return after_a_run != mark;
 }
 
+// With an entry each, a supervisor's refused boots would push the only copy out.
+void OwnEntry::note_opening(Mark& mark) {
+  if (is_in(mark)) return;
+  const Mark::Entry* shared = mark.find_fresh(vm_, Copy::kOpenedDisks);
+  if (shared == nullptr) return add(mark, Copy::kOpenedDisks);
+  drawn_ = shared->copy.number;
+}
+
 // An entry with a digest is left to whoever else has that state.
 void OwnEntry::note_pause(Mark& mark) {
   if (!is_in(mark) || copy_.digest != 0) add(mark, 0);

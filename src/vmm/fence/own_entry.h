@@ -28,6 +28,7 @@ class OwnEntry {
   bool has_rival(const Mark& mark) const;
 
   // Each changes a mark that follow() has just seen. Writing it may fail, or only seem to.
+  void note_opening(Mark& mark);
   void note_pause(Mark& mark);
   void note_save(Mark& mark, uint64_t digest);
   void note_run(Mark& mark);

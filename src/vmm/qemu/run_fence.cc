@@ -1,5 +1,8 @@
 #include "vmm/qemu/run_fence.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <climits>
 #include <thread>
 
@@ -20,6 +23,11 @@ bool is_disk_to_mark(const Json& drive) {
          drive.contains("inserted") && !drive["inserted"].value("ro", false);
 }
 
+bool has_tables(const Json& image) {
+  constexpr std::array kFormats{"qcow2", "qcow", "qed", "vmdk", "vdi", "vhdx", "vpc", "parallels"};
+  return std::ranges::count(kFormats, image.value("format", "")) > 0;
+}
+
 }  // namespace
 
 RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
@@ -29,6 +37,7 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
     MemoryPatience patience;
     use_disks(list_disks());
     handle_plug();
+    if (is_of_a_boot_ && !has_run_) std::ignore = note_tables();  // A plug cannot be refused.
     keep_renewing();
   });
   using Handler = void(void* context, bool running, int state);
@@ -53,11 +62,27 @@ Result<> RunFence::take_for_opening_disks() {
   machine_built_.fence = this;
   machine_built_.notify = [](Notifier* notifier, void*) {
     MemoryPatience patience;
-    static_cast<MachineBuilt*>(notifier)->fence->let_go();
+    static_cast<MachineBuilt*>(notifier)->fence->handle_machine_built();
     return 0;
   };
   add_notifier(&machine_built_);
   return catching([this] { return take(); });
+}
+
+void RunFence::handle_machine_built() {
+  if (Result<> noted = catching([this] { return note_tables(); }); !noted) {
+    say(noted.error().message);
+    ::_exit(kExitRefused);  // There is no VM yet, and to close the disks would be to write them.
+  }
+  let_go();
+}
+
+// QEMU reads an image's tables as it opens it, and not again at the first `cont`.
+Result<> RunFence::note_tables() {
+  const Result<Files> disks = list_disks();
+  if (disks && !disks->have_tables) return {};
+  use_disks(disks);
+  return handle_opening();
 }
 
 void RunFence::find_disks() {
@@ -94,6 +119,7 @@ Result<> RunFence::try_with_present_disks(Result<> (Fence::*step)()) {
 // race.
 void RunFence::pass() {
   gate_.await("start");
+  has_run_ = true;
   if (!knows_disks_.exchange(true)) use_disks(list_disks());
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = try_with_present_disks(&Fence::start);
@@ -149,8 +175,10 @@ Result<RunFence::Files> RunFence::list_disks() {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");
       files.written.push_back(file_of(*image));
-      while (image->contains("backing-image")) {
+      files.have_tables |= has_tables(*image);
+      while (image->contains("backing-image")) {  // That is also what lies below a filter.
         image = &image->at("backing-image");
+        files.have_tables |= has_tables(*image);
         files.backing.push_back(file_of(*image));
       }
     }

@@ -7,6 +7,8 @@
 
 namespace pageferry::qemu {
 
+inline constexpr int kExitRefused = 5;  // As docs/cli.md has it.
+
 // Puts the fence ahead of every start of the VM, whoever asks for it, and whether or not the VM is
 // attached. It lasts until QEMU exits.
 //
@@ -20,6 +22,7 @@ class RunFence final : public fence::Fence {
 
   // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
   // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.
+  // If it has read tables by then, any later run elsewhere makes this boot stale.
   Result<> take_for_opening_disks();
   bool is_of_a_boot() const { return is_of_a_boot_; }
 
@@ -31,12 +34,15 @@ class RunFence final : public fence::Fence {
 
  private:
   // QEMU calls these with its big lock.
+  void handle_machine_built();
+  Result<> note_tables();
   Result<> admit_cont();
   void pass();
   Result<> try_with_present_disks(Result<> (Fence::*step)());
 
   struct Files {
     std::vector<std::string> written, backing;
+    bool have_tables = false;
   };
   Result<Files> list_disks();
   void use_disks(const Result<Files>& files);
@@ -61,7 +67,8 @@ class RunFence final : public fence::Fence {
   Gate& gate_;
   const Exports qemu_;
   bool is_of_a_boot_ = false;
-  bool is_renewing_ = false;  // Under QEMU's big lock.
+  bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
+  bool has_run_ = false;
   std::atomic<bool> knows_disks_ = false;
   std::atomic<bool> has_refused_resume_ = false;
 };
