@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 from counting import Counting
-from known import known_issue, the_known_issue
 from rig import RigError, wait_until
 from rig.process import Process
 from rig.units import MiB
@@ -74,6 +73,14 @@ def assert_has_its_disks(vm):
     assert holds_the_write(vm, "1G")
 
 
+def await_cont(vm):
+    def runs_on_cont():
+        vm.human("cont")
+        return vm.status() == "running"
+
+    wait_until(runs_on_cont, "QEMU to connect again")
+
+
 def test_a_vm_moves_although_the_destinations_connection_was_reset(a, b, on_storage):
     _, arriving = on_storage
     in_precopy(a, b)
@@ -131,30 +138,80 @@ def test_it_arrives_stopped_and_whole_if_the_storage_goes_after_the_load(a, b, o
     with pytest.raises(RigError, match=UNREADABLE):
         arriving.monitor.execute("cont")
     arriving.path.mend()
-
-    def runs_on_cont():
-        arriving.human("cont")
-        return arriving.status() == "running"
-
-    wait_until(runs_on_cont, "QEMU to connect again")
+    await_cont(arriving)
     assert_has_its_disks(arriving)
 
 
-@known_issue("QEMU gives up a qcow2 at a read error within its activation")
-def test_it_survives_a_read_error_within_qemus_activation(rig, a, b, on_storage):
-    """The header can be read, and the first table once cannot."""
-    _, arriving = on_storage
-    with open(rig.directory / "disk.qcow2", "rb") as file:
-        table = int.from_bytes(file.read(48)[40:], "big")
-    fault = "event=read_aio", f"sector={table // 512}", "once=on"
+def fault_at_the_first_table(file, *more):
+    """The header can still be read, so it strikes within QEMU's activation."""
+    with open(file, "rb") as header:
+        table = int.from_bytes(header.read(48)[40:], "big")
+    return [
+        f"inject-error.0.{each}" for each in ("event=read_aio", f"sector={table // 512}", *more)
+    ]
+
+
+@pytest.mark.parametrize("side", ["destination", "source"])
+def test_it_survives_a_read_error_within_qemus_activation(rig, a, b, on_storage, side):
+    vm = on_storage[side == "destination"]
     with held_before_the_handover(a, b):
-        arriving.path.reset(*(f"inject-error.0.{option}" for option in fault))
-    arriving.human("cont")
-    if arriving.status() == "running":
-        return assert_has_its_disks(arriving)
-    assert "QEMU has given up the disk" in arriving.log.read_text()
-    with the_known_issue():
-        assert arriving.status() == "running"
+        vm.path.reset(*fault_at_the_first_table(rig.directory / "disk.qcow2", "once=on"))
+        if side == "source":
+            a.cancel("db1")
+    assert_has_its_disks(vm)
+
+
+SECRET = "secret,id=key,data=sesame"
+KINDS = {
+    "with a bitmap": "",
+    "encrypted": "encrypt.format=luks,encrypt.iter-time=10,encrypt.key-secret=key",
+    "with a data file": "data_file={}/data",
+    "on an I/O thread": "",
+    "a base": "",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_any_qcow2_waits_until_its_tables_can_be_read_again(rig, a, b, qemu, kind):
+    features = KINDS[kind].format(rig.directory) or "compat=1.1"
+    file = rig.directory / "stored.qcow2"
+    create = ["qemu-img", "create", "-qf", "qcow2", "--object", SECRET, "-o", features, file, "2G"]
+    subprocess.run(create, check=True)
+    top = kind == "a base" and image(rig)
+
+    def start(host, path, incoming):
+        server = "driver=nbd", "server.type=unix", f"server.path={path.socket}"
+        base = ",backing.file.".join(["backing.driver=qcow2", *server])
+        disk = f"{top},{base}" if top else path.url
+        disk += ",encrypt.key-secret=key" * (kind == "encrypted")
+        options = drive(disk)
+        if kind == "on an I/O thread":
+            options = (
+                f"-drive file={disk},if=none,id=disk -object iothread,id=io"
+                " -device virtio-scsi-pci,iothread=io -device scsi-hd,drive=disk"
+            ).split()
+        return Counting(rig, host, qemu, "-object", SECRET, *options, incoming=incoming)
+
+    here, there = (StoragePath(rig, file, host.directory / "storage") for host in (a, b))
+    leaving, arriving = start(a, here, False), start(b, there, True)
+    if kind == "with a bitmap":
+        leaving.monitor.execute("block-dirty-bitmap-add", BITMAP | {"persistent": True})
+    write(leaving)
+    with held_before_the_handover(a, b):
+        there.reset(*fault_at_the_first_table(file))
+    wait_until(lambda: "has given up the disk" in arriving.log.read_text(), "QEMU to give up")
+    there.reset()
+    await_cont(arriving)
+    write(arriving, "1G")
+    assert finish(a, b) == "completed"
+
+    back = start(a, here, True)
+    assert move(b, a) == "completed"
+    for offset in (0, "1G"):  # With an I/O thread, QEMU 7.2 would abort as an export ends.
+        assert back.human(f'qemu-io disk "read -P 0x5A {offset} 64k"') == ""
+    wait_until(lambda: back.log.read_text().count("read 65536/65536") == 2, "both reads")
+    assert "verification failed" not in back.log.read_text()
+    assert bitmaps(back) == ({"since-monday": 2 * 65536} if kind == "with a bitmap" else {})
 
 
 def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):

@@ -1,6 +1,6 @@
 # After one read error, a second `cont` ran the guest without its disks
 
-**Partly fixed.** Cost: the destination reads a sector of each image as it loads, and one of each qcow2 before it takes the disks. Both lie in the blackout. What is left is [an error within QEMU's own activation](error-in-the-activation-drops-a-qcow2.md).
+**Fixed.** Cost: the destination reads a sector of each image as it loads, and one of each qcow2 before it takes the disks. Both lie in the blackout. An error within QEMU's own activation has [a cure of its own](error-in-the-activation-drops-a-qcow2.md).
 
 **How it showed.** An independent tester reset a waiting destination's connection to its storage, once. `migrate` exited with 0. With one disk, every request of the guest failed from then on. With two, its first write to the healthy one aborted QEMU.
 The same followed a cancel at the source. A second tester showed it under libvirt.

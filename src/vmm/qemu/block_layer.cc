@@ -7,24 +7,19 @@
 #include <climits>
 #include <functional>
 #include <memory>
-#include <span>
 #include <system_error>
 #include <thread>
 
 #include "base/units.h"
 #include "os/wait.h"
+#include "vmm/qemu/qcow2_revival.h"
 
 namespace pageferry::qemu::block_layer {
 namespace {
 
 // QEMU's types, or as much of their starts as we read.
 struct BlockBackend;
-struct BlockDriverState;
 struct BdrvDirtyBitmap;
-
-struct BdrvChild {
-  BlockDriverState* node;
-};
 
 struct BlockDeviceInfo {
   const char* file;
@@ -60,6 +55,7 @@ struct Functions {
                            QemuError**) = link("bdrv_block_device_info");
   void (*free_info)(BlockDeviceInfo*) = link("qapi_free_BlockDeviceInfo");
   void* (*context)(BlockDriverState*) = link("bdrv_get_aio_context");
+  void* (*main_context)() = link("qemu_get_aio_context");
   int (*read)(BdrvChild*, int64_t offset, int64_t bytes, void* into,
               int flags) = link("bdrv_pread");
   int64_t (*length)(BlockDriverState*) = link("bdrv_getlength");
@@ -71,6 +67,7 @@ struct Functions {
   void* (*device)(BlockBackend*) = link("blk_get_attached_dev");
   char* (*device_name)(BlockBackend*) = link("blk_get_attached_dev_id");
   const char* (*backend_name)(BlockBackend*) = link("blk_name");
+  int (*set_context)(BlockBackend*, void* context, QemuError**) = link("blk_set_aio_context");
   void (*permissions)(BlockBackend*, uint64_t* own, uint64_t* shared) = link("blk_get_perm");
 
   BdrvDirtyBitmap* (*first_bitmap)(BlockDriverState*) = link("bdrv_dirty_bitmap_first");
@@ -143,14 +140,13 @@ std::string file_of(BlockDriverState* node) {
   return info ? info->file : qemu().node_name(node);
 }
 
-// -1 if it is neither a file nor a device. No function tells this. A node starts with some flags,
-// its driver, which is looked for here, and that driver's state, which starts with the descriptor.
+// -1 if it is neither a file nor a device. No function tells this, but the driver's state starts
+// with it.
 int descriptor_of(BlockDriverState* node) {
   node = storage_of(node);
   if (driver_of(node) != "file" && driver_of(node) != "host_device") return -1;
-  std::span words(reinterpret_cast<void**>(node), 4);
-  auto driver = std::ranges::find(words, qemu().find_driver(qemu().driver_name(node)));
-  return words.end() - driver >= 2 ? *static_cast<int*>(driver[1]) : -1;
+  Driver* driver = find_driver_in(node, qemu().find_driver(qemu().driver_name(node)));
+  return driver != nullptr ? *static_cast<int*>(driver->state) : -1;
 }
 
 // Makes a call that does I/O on the node. Returns 0 or an errno.
@@ -247,6 +243,37 @@ Result<> use_bitmaps(BlockDriverState* node) {
   if (error == 0) return {};
   return fail("QEMU could not take the dirty bitmaps of the disk {}: {}", file_of(node),
               std::generic_category().message(error));
+}
+
+// QEMU 7.2 opens an image on the calling thread, and aborts if the storage is an I/O thread's.
+Result<> in_main_context(BlockDriverState* node, auto call) {
+  void *own = qemu().context(node), *main = qemu().main_context();
+  if (own == main) return call();
+  std::vector<BlockBackend*> users = all(qemu().next_backend);
+  std::erase_if(users, [&](BlockBackend* backend) {
+    return std::ranges::count(chain_of(backend), node, &BdrvChild::node) == 0;
+  });
+  auto move_to = [&](void* context) {
+    for (BlockBackend* user : users)
+      in_context_of(node, [&] { return qemu().set_context(user, context, nullptr); });
+  };
+  move_to(main);
+  Result<> result = qemu().context(node) == main ? call() : fail("its I/O thread does not let go");
+  move_to(own);
+  return result;
+}
+
+// QEMU gives up an inactive node only as it activates a qcow2, and an active one if it is corrupt.
+Result<> revive(BlockDriverState* node) {
+  BdrvChild* file = qemu().primary_child(node);
+  Result<> revived = fail("it cannot open it again. End this QEMU, and boot the VM");
+  if (is_inactive(node) && file != nullptr && !driver_of(file->node).empty()) {
+    PF_TRY(check_storage(file));
+    revived = in_main_context(node, [&] { return revive_qcow2(node, file); });
+  }
+  if (revived) return {};
+  return fail("QEMU has given up the disk {} after an error, and {}", file_of(node),
+              revived.error().message);
 }
 
 }  // namespace
@@ -346,11 +373,7 @@ Result<> check_can_activate() {
   if (!has_inactive()) return {};
   std::vector<BlockDriverState*> nodes = all(qemu().next_node);
   for (BlockDriverState* node : nodes) {
-    if (!driver_of(node).empty()) continue;
-    return fail(
-        "QEMU has given up the disk {} after an error, and cannot open it again. What the guest "
-        "has written is on its disks. End this QEMU, and boot the VM",
-        file_of(node));
+    if (driver_of(node).empty()) PF_TRY(revive(node));
   }
   for (BlockDriverState* node : nodes) {
     bool is_read_anew = driver_of(node) == "qcow2" || driver_of(node) == "qed";

@@ -51,9 +51,9 @@ Result<> check_can_let_go();
 // Reads from the storage of each image. It takes no lock on them, and writes nothing.
 Result<> check_readable();
 
-// QEMU reads a qcow2 anew as it activates it, and gives it up for good if that fails. From then on
-// `cont` succeeds without having activated the disks. So this has to pass before each activation.
-// If it fails, nothing has changed.
+// QEMU reads a qcow2 anew as it activates it, and gives it up if that fails. From then on `cont`
+// succeeds without having activated the disks. So this, which revives such an image, has to pass
+// before each activation. It may be repeated.
 Result<> check_can_activate();
 
 // Takes the disks for writing. It may be repeated, also after a failure.

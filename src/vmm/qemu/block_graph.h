@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+// What none of QEMU's functions tells of its block nodes. Each of these checks the layout that it
+// relies on. They need the big lock.
+namespace pageferry::qemu::block_layer {
+
+struct BlockDriverState;
+
+// The start of QEMU's edge from a node to a child.
+struct BdrvChild {
+  BlockDriverState* node;
+  const char* name;
+  const void* kind;
+  unsigned role;
+  void* parent;
+  uint64_t permissions[2];
+  bool is_frozen;
+  BdrvChild* next;
+  BdrvChild** link;  // What points to this one: another's `next`, or the head in the parent.
+};
+
+// Two neighbouring fields near the start of a node.
+struct Driver {
+  void* functions;  // Null once QEMU has given the node up.
+  void* state;
+};
+
+// Null unless the node has those functions.
+Driver* find_driver_in(BlockDriverState* node, void* functions);
+
+// The other children of the same parent that hold bytes of its image, such as a qcow2's data file
+// or a VMDK's extents. A backing image is not among them.
+std::vector<BdrvChild*> parts_beside(BdrvChild* primary);
+
+}  // namespace pageferry::qemu::block_layer

@@ -1,0 +1,87 @@
+#include "vmm/qemu/qcow2_revival.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "vmm/qemu/exports.h"
+
+namespace pageferry::qemu::block_layer {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* kSecret = "encrypt.key-secret";
+constexpr std::string_view kOptions = "json:";
+
+struct Functions {
+  Linker link;
+  void* (*find_driver)(const char* name) = link("bdrv_find_format");
+  const char* (*node_name)(BlockDriverState*) = link("bdrv_get_node_name");
+  int (*flags)(BlockDriverState*) = link("bdrv_get_flags");
+  const char* (*driver_name)(BlockDriverState*) = link("bdrv_get_format_name");
+  BdrvChild* (*primary_child)(BlockDriverState*) = link("bdrv_primary_child");
+  void (*refresh_file_name)(BlockDriverState*) = link("bdrv_refresh_filename");
+  BlockDriverState* (*open)(const char* file, const char* node, void* options, int flags,
+                            QemuError**) = link("bdrv_open");
+  void (*close)(BlockDriverState*) = link("bdrv_unref");
+};
+
+// The file name of an encrypted image is a list of options. It follows closely on the driver.
+std::string secret_of(const Functions& qemu, BlockDriverState* node, Driver& driver) {
+  driver.functions = qemu.find_driver("qcow2");
+  qemu.refresh_file_name(node);  // This needs a driver, but not its state.
+  driver.functions = nullptr;
+  std::string_view start(reinterpret_cast<const char*>(&driver), 64);
+  size_t at = start.find(kOptions);
+  if (at == std::string_view::npos) return {};
+  Json options = Json::parse(&start[at] + kOptions.size(), nullptr, /*allow_exceptions=*/false);
+  return options.is_object() ? options.value(kSecret, "") : "";
+}
+
+BdrvChild* data_child(BdrvChild* file) {
+  std::vector parts = parts_beside(file);
+  return parts.empty() ? file : parts[0];
+}
+
+}  // namespace
+
+// It opens the same image as a second node, and has the two trade their drivers and states.
+Result<> revive_qcow2(BlockDriverState* node, BdrvChild* file) {
+  static const Functions qemu;
+  PF_TRY(qemu.link.check());
+  Driver* of_file = find_driver_in(file->node, qemu.find_driver(qemu.driver_name(file->node)));
+  if (of_file == nullptr) return fail("this QEMU's nodes have an unknown layout");
+  auto driver_in = [&](BlockDriverState* any) -> Driver& {
+    auto offset = reinterpret_cast<char*>(of_file) - reinterpret_cast<char*>(file->node);
+    return *reinterpret_cast<Driver*>(reinterpret_cast<char*>(any) + offset);
+  };
+
+  // The timer that cleans the cache would point to the second node.
+  Json options = {{"driver", "qcow2"},
+                  {"file", qemu.node_name(file->node)},
+                  {"backing", nullptr},
+                  {"cache-clean-interval", "0"}};
+  BdrvChild* data = data_child(file);
+  if (data != file) options["data-file"] = qemu.node_name(data->node);
+  if (std::string secret = secret_of(qemu, node, driver_in(node)); !secret.empty())
+    options[kSecret] = secret;
+  std::string name = fmt::format("{}{}", kOptions, options.dump());
+  std::unique_ptr<BlockDriverState, decltype(Functions::close)> twin(
+      qemu.open(name.c_str(), nullptr, nullptr, qemu.flags(node), nullptr), qemu.close);
+  if (!twin) return fail("it cannot read the image's tables. Mend this host's way to its storage");
+
+  // The state points to the child that has the data, and to nothing else of its node's.
+  void* state = driver_in(twin.get()).state;
+  std::span words(static_cast<BdrvChild**>(state), ::malloc_usable_size(state) / sizeof(void*));
+  auto pointer = std::ranges::find(words, data_child(qemu.primary_child(twin.get())));
+  if (pointer == words.end()) return fail("this QEMU's qcow2 has an unknown layout");
+  *pointer = data;
+  std::swap(driver_in(node), driver_in(twin.get()));
+  return {};
+}
+
+}  // namespace pageferry::qemu::block_layer
