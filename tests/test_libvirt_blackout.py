@@ -14,7 +14,7 @@ from libvirt.host import QEMU_UID
 from rig import wait_until
 from test_fence import ATTRIBUTE
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer
-from test_libvirt_handover import let_it_claim, runs_on
+from test_libvirt_handover import let_it_claim, runs_on, until_told
 from test_libvirt_last_steps import await_virsh
 
 pytestmark = pytest.mark.heavy
@@ -55,16 +55,17 @@ def test_a_suspended_domain_runs_again_though_the_destination_is_silent(cloud):
     move.domain.audit()
 
 
-@known_issue("a move that fails in the blackout leaves the domain defined at the destination")
-def test_a_domain_that_stays_is_not_defined_at_the_destination(cloud):
-    move, alpha, beta = suspended_in_mid_move(cloud, "--persistent")
-    saved_behind_a_stalled_agent(move)
-    wait_until(lambda: list(beta.folder.glob("etc/libvirt/qemu/db1.xml")), "libvirt to define it")
+@pytest.mark.parametrize("version", ["cloud", "newer_cloud"], ids=["libvirt 9", "libvirt 11"])
+def test_a_domain_that_stays_is_not_defined_at_the_destination(request, version):
+    move, alpha, beta = suspended_in_mid_move(request.getfixturevalue(version), "--persistent")
+    with until_told(beta, "query-chardev"):  # With this, libvirt begins to finish there.
+        saved_behind_a_stalled_agent(move)
+    happens(lambda: list(beta.folder.glob("etc/libvirt/qemu/db1.xml")), 1)
     alpha.agent.cancel("db1")
     beta.agent.resume()
-    move.process.wait()
-    with the_known_issue():
-        assert not beta.virsh("list --all --persistent --name")
+    move.fail()
+    assert not beta.virsh("list --all --persistent --name")
+    move.domain.audit()
 
 
 def offered_with_an_image_that_libvirt_labels(cloud):

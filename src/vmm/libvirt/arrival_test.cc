@@ -42,6 +42,27 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
   EXPECT_EQ(to_libvirt.back(), "cont ok");
 }
 
+TEST_F(Arriving, LibvirtBeginsToFinishOnlyOnceTheVmIsOffered) {
+  listen();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  command("query-chardev");
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_OFFERED);
+  EXPECT_EQ(to_libvirt.back(), "query-chardev ok");
+}
+
+TEST_F(Arriving, ButOneThatRestartsIsNotKeptWaiting) {
+  listen();
+  agent_says(PAGEFERRY_PHASE_COPYING);
+  command("query-chardev");
+  dialogue.handle_hang_up();
+  settle();
+  EXPECT_TRUE(dialogue.is_ready());
+  dialogue.handle_connection();
+  command("query-chardev");
+  EXPECT_TRUE(dialogue.is_ready());
+}
+
 TEST_F(Arriving, AKeptDomainComesAsARestoreAndKeepsOffItsDisksUntilItIsThisHosts) {
   command("migrate-incoming", {{"uri", "fd:placeholder"}});
   command("cont");

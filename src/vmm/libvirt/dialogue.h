@@ -22,6 +22,10 @@ class Dialogue {
   // before.
   bool is_ready() const { return !greeting_.empty() && !command_; }
   void handle_connection();
+  // Another libvirtd waits to connect, so the one whose command may be held has gone.
+  void handle_hang_up() {
+    if (arrival_) arrival_->handle_hang_up();
+  }
   void handle_libvirt_line(std::string line);
   void handle_qemu_line(const std::string& line);
 

@@ -113,15 +113,20 @@ bool Proxy::take_turn() {
   if (qemu_.is_closed()) return false;
   if (news.resumed) dialogue_.handle_resumed();
   for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);
-  serve_libvirt(is_called_);
+  serve_libvirt(!libvirt_ && dialogue_.is_ready() && std::exchange(is_called_, false));
   Instant deadline = dialogue_.handle_time();
 
   bool is_ready = dialogue_.is_ready();
-  pollfd fds[] = {
-      libvirt_ ? libvirt_->poll_request(is_ready) : pollfd{is_ready ? listener_.get() : -1, POLLIN},
-      port_ ? port_->poll_request() : pollfd{-1}, qemu_.poll_request(true), vm_.poll_request()};
-  wait_for(fds, deadline);
-  is_called_ = !libvirt_ && fds[0].revents != 0;
+  pollfd fds[] = {libvirt_ ? libvirt_->poll_request(is_ready) : pollfd{-1},
+                  port_ ? port_->poll_request() : pollfd{-1},
+                  qemu_.poll_request(true),
+                  vm_.poll_request(),
+                  {is_called_ ? -1 : listener_.get(), POLLIN}};
+  wait_for(fds, is_called_ && is_ready && !libvirt_ ? now() : deadline);
+  if (fds[4].revents != 0) {
+    is_called_ = true;
+    dialogue_.handle_hang_up();
+  }
   qemu_.flush();
   if (fds[1].revents != 0 && (connection_ = port_->advance())) {
     port_.reset();
