@@ -1,6 +1,5 @@
 """No VM boots on a host that has a move of it open, and a refusal costs that move nothing."""
 
-import contextlib
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,10 +8,10 @@ from threading import Event
 import pytest
 from boots import assert_no_boot, boot
 from fake_vmm import FakeVmm
-from known import known_issue, the_known_issue
-from rig import RigError, wait_until
+from rig import wait_until
 from staging import Staged, restart
 from support import assert_healthy, assert_runs_on
+from test_fence import end
 from test_last_word import stall
 from test_second_attempt import await_the_failure, kill, kill_both
 from test_stale_copies import power_off
@@ -143,13 +142,18 @@ def test_the_notice_of_a_move_without_a_ledger_goes_when_that_is_abandoned(rig, 
         assert_runs_on(boot(rig, move, a))
 
 
-@known_issue("a move's notice goes before the other host has heard of the end")
-def test_no_boot_gets_in_beside_an_arrived_vm_whose_source_has_yet_to_hear(rig, a, b):
+@pytest.mark.parametrize("agent", ["is killed", "is stopped"])
+@pytest.mark.parametrize("ending", ["completed", "cancelled"])
+def test_no_boot_beside_a_vm_whose_other_host_has_yet_to_hear_of_the_end(rig, a, b, ending, agent):
     with Staged(rig, a, b) as move:
-        b.wait(move.reach("finish").id)
-        b.kill()
-        twin = None
-        with contextlib.suppress(RigError):
-            twin = boot(rig, move, b)
-        with the_known_issue():
-            assert not twin
+        if ending == "completed":
+            host, own = b, move.reach("finish").arriving
+        else:
+            host, own = a, move.reach("loaded").leaving
+            move.cut_off()
+            a.cancel(move.id)
+        assert host.wait(move.id).outcome == ending
+        host.kill() if agent == "is killed" else host.stop()
+        assert_no_boot(rig, move, host, "would run twice")
+        end(own)
+        assert_runs_on(boot(rig, move, host))

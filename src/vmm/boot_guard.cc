@@ -18,12 +18,21 @@ std::unexpected<Error> refuse_as_handed_over(const std::string& vm, const Notice
 
 }  // namespace
 
+std::unexpected<Error> refuse_as_twin(const std::string& vm, pid_t first) {
+  return fail(
+      kRefused,
+      "process {} has already attached a VM named {}, which would run twice; choose another name",
+      first, vm);
+}
+
 Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts) {
   if (!boot.may_have_begun) PF_TRY(reboot_notice::check_none(boot.socket));
   for (const Notice& notice : PF_TRY(move_notice::of_vm(boot.socket, boot.vm))) {
     if (notice.holder == boot.vmm) continue;
     bool has_holder = may_be_present(boot.socket, notice.holder);
-    if (!has_holder && !counts(notice.move)) continue;
+    if (notice.has_ended && has_holder && notice.vmm_lives())
+      return refuse_as_twin(boot.vm, notice.vmm);
+    if (notice.has_ended || (!has_holder && !counts(notice.move))) continue;
     if (has_holder && notice.vmm_lives()) {
       return fail(kRefused,
                   "process {} still holds {} for migration {}, so it would run twice; see that it "

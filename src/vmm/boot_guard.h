@@ -25,6 +25,8 @@ using CountsWithoutHolder = std::function<bool(const std::string& move)>;
 // only the copy of a dead VMM is in the way, which the agent may be about to give up.
 Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 
+std::unexpected<Error> refuse_as_twin(const std::string& vm, pid_t first);
+
 // For a VM with a manager, which has to be able to start it at any other time.
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm);
 

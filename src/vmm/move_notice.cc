@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kEnded = ":ended";
+
 // A VMM may know the socket by a link.
 fs::path directory_of(const fs::path& socket) {
   std::error_code error;
@@ -58,12 +60,13 @@ bool Notice::vmm_lives() const {
 }
 
 Result<> post(const fs::path& socket, const std::string& move, const std::string& vm,
-              PresenceId holder, pid_t vmm) {
+              PresenceId holder, pid_t vmm, bool has_ended) {
   const fs::path directory = directory_of(socket);
   ::mkdir(directory.c_str(), S_IRWXU);
   const fs::path notice = directory / move, draft = notice.native() + ".new";
   ::unlink(draft.c_str());
-  const std::string text = fmt::format("{} {}:{}:{}", vm, holder, vmm, birth_time_of(vmm));
+  const std::string text =
+      fmt::format("{} {}:{}:{}{}", vm, holder, vmm, birth_time_of(vmm), has_ended ? kEnded : "");
   if (::chmod(directory.c_str(), 0755) == 0 && make_link(text, draft) &&
       ::rename(draft.c_str(), notice.c_str()) == 0)
     return {};
@@ -82,6 +85,12 @@ void set_handed_over(const fs::path& socket, const std::string& move, bool is_so
 void take_down(const fs::path& socket, const std::string& move) {
   ::unlink((directory_of(socket) / move).c_str());
   set_handed_over(socket, move, false);
+}
+
+void take_down_ended(const fs::path& socket, const std::string& vm, PresenceId holder) {
+  for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
+    if (notice.has_ended && notice.holder == holder) take_down(socket, notice.move);
+  }
 }
 
 std::optional<PresenceId> holder_of(const fs::path& socket, const std::string& move) {
@@ -108,6 +117,7 @@ Result<std::vector<Notice>> of_vm(const fs::path& socket, const std::string& vm)
     char colon = 0;
     std::istringstream(text.substr(vm.size())) >> notice.holder >> colon >> notice.vmm >> colon >>
         notice.vmm_birth_time;
+    notice.has_ended = text.ends_with(kEnded);
     notice.is_handed_over = has_link(handover_beside(file));
   }
   return notices;
@@ -116,6 +126,7 @@ Result<std::vector<Notice>> of_vm(const fs::path& socket, const std::string& vm)
 void note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
                const std::string& move) {
   for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
+    if (notice.has_ended) continue;
     if (notice.move != move && notice.holder != runner && may_be_present(socket, notice.holder))
       make_link("-", note_beside(directory_of(socket) / notice.move));
   }
@@ -125,7 +136,7 @@ void note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
 void note_managed_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
                        uint64_t ticket) {
   for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
-    if (notice.holder == runner) continue;
+    if (notice.holder == runner || notice.has_ended) continue;
     const std::string note = note_beside(directory_of(socket) / notice.move);
     make_link("-", fmt::format("{}.{}", note, ticket));
     make_link("-", note);

@@ -22,17 +22,20 @@ struct Notice {
   pid_t vmm = 0;
   uint64_t vmm_birth_time = 0;
   bool is_handed_over = false;
+  // The move has left the VM to this VMM, and the notice counts for as long as that lives.
+  bool has_ended = false;
 
   bool vmm_lives() const;
 };
 
 // `vmm` is the holder's process, or 0 if only a keeper is left. `holder` is 0 if nothing is.
 Result<> post(const std::filesystem::path& socket, const std::string& move, const std::string& vm,
-              PresenceId holder, pid_t vmm);
+              PresenceId holder, pid_t vmm, bool has_ended = false);
 // A source sets this before it looks for a note and hands the VM over.
 void set_handed_over(const std::filesystem::path& socket, const std::string& move, bool is_so);
 // The note of a boot stays.
 void take_down(const std::filesystem::path& socket, const std::string& move);
+void take_down_ended(const std::filesystem::path& socket, const std::string& vm, PresenceId holder);
 std::optional<PresenceId> holder_of(const std::filesystem::path& socket, const std::string& move);
 // Fails if they cannot all be read.
 Result<std::vector<Notice>> of_vm(const std::filesystem::path& socket, const std::string& vm);

@@ -29,6 +29,8 @@ class Control {
   virtual Result<v1::Migration> take_over(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> take_back(std::string_view id_or_vm) = 0;
   virtual Result<v1::Migration> retry(const v1::RetryRequest& request) = 0;
+  // By default, no VM has left.
+  virtual Result<> forget_departure(const std::string& /*vm*/) { return {}; }
   // By default, with no recording.
   virtual Result<v1::MigrationReport> report(std::string_view id_or_vm) {
     v1::MigrationReport report;
