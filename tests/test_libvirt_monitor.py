@@ -6,14 +6,14 @@ import signal
 
 import pytest
 import test_libvirt
-from known import known_issue, the_known_issue
+import test_libvirt_11
 from test_libvirt import booted, held_at_the_offer
 from test_libvirt_handover import until_told
 from test_libvirt_last_steps import await_virsh
 
 pytestmark = pytest.mark.heavy
 
-cloud = test_libvirt.cloud
+cloud, newer_cloud = test_libvirt.cloud, test_libvirt_11.cloud
 
 
 def about_to_end_the_source(cloud):
@@ -44,14 +44,30 @@ def test_a_cont_and_a_capability_at_the_end_of_a_paused_move_lose_no_domain(clou
     move.domain.audit()
 
 
-@known_issue("a copy of libvirt's own last commands loses a domain that moves paused")
-def test_nor_do_a_cont_and_all_the_capabilities_that_libvirt_names(cloud):
-    move, alpha, beta = about_to_end_the_source(cloud)
+@pytest.mark.parametrize("version", ["cloud", "newer_cloud"], ids=["libvirt 9", "libvirt 11"])
+def test_nor_do_all_the_commands_with_which_libvirt_gives_a_move_up(request, version):
+    move, alpha, beta = about_to_end_the_source(request.getfixturevalue(version))
     names = set(re.findall(r'"capability":"([^"]+)"', move.dialogue(alpha)))
-    for command in ("cont", turning_off(names)):
-        alpha.virsh("qemu-monitor-command", "db1", command)
+    shown = json.loads(alpha.virsh("qemu-monitor-command", "db1", "query-migrate-parameters"))
+    rate = {"max-bandwidth": shown["return"]["max-bandwidth"]}
+    parameters = json.dumps({"execute": "migrate-set-parameters", "arguments": rate})
+    for command in ("cont", turning_off(names), parameters, "cont"):
+        assert "error" not in alpha.virsh("qemu-monitor-command", "db1", command)
     move.process.signal(signal.SIGCONT)
     assert move.process.wait() == 0
-    outcome = beta.agent.wait("db1").outcome
-    with the_known_issue():
-        assert outcome == "completed"
+    assert beta.agent.wait("db1").outcome == "completed"
+    beta.virsh("resume", "db1")
+    move.domain.audit()
+
+
+@pytest.mark.parametrize("version", ["cloud", "newer_cloud"], ids=["libvirt 9", "libvirt 11"])
+def test_but_libvirts_own_run_the_domain_before_virsh_returns(request, version):
+    cloud = request.getfixturevalue(version)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    move = held_at_the_offer(booted(cloud, memory="small", vcpus=1), alpha, beta, "--suspend")
+    await_virsh(beta)
+    beta.kill_libvirtd()
+    move.fail()
+    assert alpha.state("db1").startswith("running")
+    assert alpha.monitor("db1").execute("query-migrate-parameters")["max-bandwidth"] == 128 << 20
+    move.domain.audit()

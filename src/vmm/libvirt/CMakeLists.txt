@@ -2,8 +2,8 @@ find_package(nlohmann_json REQUIRED)
 
 # What needs neither QEMU nor libpageferry.
 pageferry_library(libvirt
-  SOURCES arrival.cc command_line.cc departure.cc dialogue.cc job.cc launch.cc line_socket.cc
-          logbook.cc migration_port.cc preferences.cc
+  SOURCES arrival.cc command_line.cc departure.cc dialogue.cc job.cc job_token.cc launch.cc
+          line_socket.cc logbook.cc migration_port.cc preferences.cc
   LINKS pf_qemu pf_vmm nlohmann_json::nlohmann_json)
 
 # The proxy is part of the adapter.

@@ -528,6 +528,33 @@ TEST_F(Leaving, AnotherCallersCapabilitiesDoNotEndLibvirtsJob) {
   EXPECT_TRUE(wants_vm());
 }
 
+TEST_F(Leaving, NorDoesACopyOfAllThatEndedAnEarlierJob) {
+  auto ask_for_parameters = [&] {
+    qemus_reply = success({{"max-bandwidth", 128 * kMiB}});
+    command("query-migrate-parameters");
+    qemus_reply = success();
+    return last_reply["return"];
+  };
+  Json earlier;
+  for (int job = 0; job < 2; ++job) {
+    Json own = ask_for_parameters();
+    run_to_offer();
+    for (const Json& other : {earlier, ask_for_parameters()}) {
+      resume_and_end_job();
+      command("migrate-set-parameters", other);
+      EXPECT_FALSE(wants_vm());
+    }
+    resume_and_end_job();
+    forget();
+    command("migrate-set-parameters", own);
+    EXPECT_TRUE(wants_vm());
+    agent_says(PAGEFERRY_PHASE_STAYED);
+    EXPECT_THAT(to_qemu, ElementsAre("cont", "migrate-set-capabilities", "migrate-set-parameters"));
+    EXPECT_EQ(last_passed["arguments"]["max-bandwidth"], 128 * kMiB);
+    earlier = own;
+  }
+}
+
 TEST_F(Leaving, ADomainThatWasSuspendedInMidMoveRunsIfItStaysBeforeItIsOfferedWhole) {
   for (bool is_offered : {false, true}) {
     run_to_precopy();

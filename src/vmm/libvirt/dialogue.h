@@ -4,6 +4,7 @@
 
 #include "vmm/libvirt/arrival.h"
 #include "vmm/libvirt/departure.h"
+#include "vmm/libvirt/job_token.h"
 
 namespace pageferry::libvirt {
 
@@ -50,6 +51,8 @@ class Dialogue {
   Answer answer(Command& command);
   Answer answer_migrate(const Json& command);
   Answer answer_incoming(const Json& arguments);
+  Answer answer_capabilities(Command& command);
+  Answer answer_parameters(Command& command);
   void set_capabilities(Command& command);
   void note_preferences(const Command& command, bool was_refused);
   void handle_event(const Json& event, const std::string& line);
@@ -76,6 +79,8 @@ class Dialogue {
   std::optional<Command> command_;
 
   Preferences preferences_;
+  JobToken token_;
+  std::optional<Command> put_off_;  // Capabilities, which count if the token comes after them.
   std::optional<std::string> destination_;  // Of the descriptor that libvirt has named "migrate".
   std::unique_ptr<Departure> departure_;
   std::unique_ptr<Arrival> arrival_;
