@@ -40,15 +40,13 @@ def test_a_domain_that_is_no_whole_number_of_huge_pages_moves(cloud):
     assert beta.state("db1") == "running (migrated)"
 
 
-@known_issue("preallocated memory arrives thin")
 def test_preallocated_memory_arrives_allocated(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = firmware_only(cloud, "<allocation mode='immediate'/>", mib=128, memory="small")
     await_attach(alpha)
     assert alpha.allocated("db1") == 128 * MiB
     assert moved(domain, alpha, beta).by_pageferry()
-    with the_known_issue():
-        assert beta.allocated("db1") == 128 * MiB
+    wait_until(lambda: beta.allocated("db1") == 128 * MiB, "all memory to be allocated")
 
 
 def test_a_suspend_ends_the_move_of_a_domain_without_a_dirty_log(cloud):

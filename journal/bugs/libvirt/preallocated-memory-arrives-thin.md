@@ -1,11 +1,14 @@
-# Preallocated memory on small pages arrives thin
+# Preallocated memory on small pages arrived thin
 
-**Open.** No cure was tried yet.
+**Fixed.** Cost: a thread of the destination's QEMU allocates the holes after the move.
 
 Found by an independent tester. A domain with `<allocation mode='immediate'/>` had 256 MiB allocated at the source, and 16 after the move. After QEMU's own migration it has all 256. The guest can later meet the OOM killer on memory that it was promised.
 
 **Cause.** The destination empties the VMM's file, and fills it again only on huge pages. The adapter never looks at a backend's `prealloc`, and a VMM cannot tell the agent that it wants no holes.
 
-**What is left to try.** The adapter could allocate such a backend again once the move has completed. That leaves a gap in which another VM can take the memory. To close it, the agent has to know, and count the holes when it checks for room.
+**Fix.** Once the move has completed, the adapter allocates each such backend again, with `fallocate()`. The agent has already counted all of it as it checked for room, since the source has no holes.
+As with all small pages, nothing is reserved during the move itself. If the room has gone by then, QEMU's stderr says so.
 
-**Test.** `test_preallocated_memory_arrives_allocated` is expected to fail.
+**Not chosen.** To keep the file allocated throughout. The fault path tells a page that is missing, or all zeros, by its hole.
+
+**Test.** `test_preallocated_memory_arrives_allocated`.

@@ -1,5 +1,6 @@
 #include "vmm/qemu/ram.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -13,6 +14,7 @@
 #include <sstream>
 
 #include "base/vm_spec.h"
+#include "os/descriptor.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -149,6 +151,9 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     }
     ram.regions_.push_back(region);
     ram.page_bytes_.push_back(file_system.f_bsize);
+    Json prealloc = {{"path", "/objects/" + backend.id}, {"property", "prealloc"}};
+    if (file_system.f_type == TMPFS_MAGIC && PF_TRY(monitor.execute("qom-get", prealloc)) == true)
+      ram.preallocated_.push_back(region);
     BigLock lock(qemu);
     uint64_t offset = 0;
     ram.blocks_.push_back({qemu.memory_region_from_host(region.address, &offset),
@@ -170,6 +175,24 @@ Result<Ram> Ram::find(const Exports& qemu, Monitor& monitor, std::span<const Bac
     return fail(kRefused, "{}. Change the VM's memory", valid.error().message);
   held = {};
   return ram;
+}
+
+// Each step locks the file, and is undone if it fails. None changes what the guest has written.
+Result<> Ram::allocate_again() const {
+  static constexpr uint64_t kStep = 16 * kMiB;
+  for (const pageferry_region& region : preallocated_) {
+    Fd copy = PF_TRY(duplicate(region.fd));  // The backend may be unplugged meanwhile.
+    auto fill = [file = std::move(copy), region] {
+      for (uint64_t done = 0; done < region.length; done += kStep) {
+        auto offset = static_cast<off_t>(region.offset + done);
+        auto bytes = static_cast<off_t>(std::min(kStep, region.length - done));
+        if (TEMP_FAILURE_RETRY(::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, offset, bytes)) != 0)
+          return say("this host has no room to preallocate all of the VM's memory");
+      }
+    };
+    PF_TRY(start_thread("pf-prealloc", std::move(fill)));
+  }
+  return {};
 }
 
 void Ram::release(const Exports& qemu) {

@@ -48,6 +48,10 @@ class Ram {
   // The start of the page behind a guest-physical address, if that is in a backend.
   Result<std::optional<Spot>> page_at(Monitor& monitor, uint64_t guest_address) const;
 
+  // An arrival leaves holes in small pages where the VM has zeros. This fills those of the backends
+  // that have `prealloc=on`, on a thread of its own.
+  Result<> allocate_again() const;
+
   // Null if there is no such spot.
   const char* address_of(Spot spot) const;
 
@@ -55,6 +59,7 @@ class Ram {
   std::vector<pageferry_region> regions_;
   std::vector<Block> blocks_;
   std::vector<uint64_t> page_bytes_;
+  std::vector<pageferry_region> preallocated_;
   Inventory inventory_;
 };
 
