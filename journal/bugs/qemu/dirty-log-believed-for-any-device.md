@@ -19,11 +19,20 @@ QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, wo
 | virtio | Each ring as it writes it, and each buffer as it returns it, up to the length that the device gives. That length was looked at for blk, net, scsi, serial, rng, balloon, input and gpu |
 | IDE and SCSI disks | As a transfer ends, and QEMU drains them when the VM stops |
 | xHCI and EHCI | As a packet completes |
-| e1000e | [Not the checksum](e1000e-checksums-not-logged.md) that it writes into a packet that it sends |
+| e1000e | [Not the checksum](e1000e-checksums-not-logged.md) that it writes into a packet that it sends, so the adapter marks those |
 | virtio-gpu's resources, kvmvapic, the displays | They read guest memory through it, or use memory of their own |
 | TPM, `loader` | They write at a reset, for which the log is given up |
 | Hyper-V's SynIC | Its pages are memory of its own |
 | AHCI | Not until a port is stopped, so the adapter reports those blocks |
+
+**The other versions.** The log is also believed on 8.2, 9.2, 10.1 and 11.1, which CI does not run. So the same search was made in all six, and each was compared with the one before.
+
+| searched for | what differs, among the listed devices |
+| --- | --- |
+| The calls that hand out a pointer, counted for each file | 11.1 has one more for the BIOS and one for `tpm-crb`. Both point into memory of their own, which travels with the devices' state |
+| The direction and length at each unmap, `virtqueue_push()` and `virtqueue_fill()` | Only names |
+
+The new users of such a pointer are Hyper-V's balloon, Xen's emulation, `vmclock` and IGVM, none of which is listed. A vendor's build with patches of its own goes by its version, and was not read.
 
 **Tests.** `test_memory_is_compared_for_a_device_that_is_not_known`, `test_the_log_is_given_up_for_such_a_device_that_comes_and_goes` and `test_a_domain_with_a_device_that_is_not_known_needs_postcopy` fail on the old code.
 `test_the_usual_devices_keep_the_log` shows that the list is wide enough, but leaves those devices idle. Under load, with `--verify`, the tests drive only virtio's disk and network.

@@ -25,6 +25,7 @@ class Devices {
   // The blocks that known devices may have written without a mark, in a VM that has stopped.
   std::vector<Spot> unmarked_blocks() const;
 
+  std::vector<Object*> all() const { return find(root_(), "device"); }
   // All of that type below `parent`, at any depth.
   std::vector<Object*> find(Object* parent, const char* type) const;
 
