@@ -7,9 +7,10 @@ import pytest
 from counting import Counting
 from known import known_issue, the_known_issue
 from qemu.versions import QEMU
-from test_qemu_disks import drive, holds_the_write, image
-from test_qemu_images import on_base, overlay, run
-from test_qemu_machines import assert_moves, pair
+from rig import wait_until
+from test_qemu_disks import drive, holds_the_write, image, move
+from test_qemu_images import NO_COPY, REPLACED, on_base, overlay, run
+from test_qemu_machines import assert_moves, assert_stays, pair
 
 pytestmark = pytest.mark.heavy
 
@@ -24,37 +25,80 @@ def test_disks_without_ids_are_not_told_apart_by_the_order_of_the_options(rig, a
     assert_moves(a, b, arriving)
 
 
-@known_issue("images are compared as files, and not by what the guest reads")
-@pytest.mark.parametrize("case", ["published again", "converted"])
-def test_a_vm_moves_onto_a_base_with_the_same_data(rig, a, b, case):
-    run(
-        "qemu-io", "-c", "write 512k 64k", "-c", "write -P 1 0 64k", base := image(rig, name="base")
-    )
-    top, other = overlay(rig, base), rig.directory / "other"
+def large_base(rig):
+    """It has more clusters than are sampled, and they are out of order in its file."""
+    base = image(rig, name="base")
+    run("qemu-io", "-c", "write 1G 16M", "-c", "write -P 0x5A 0 64k", base)
+    return base
+
+
+REMAKES = {
+    "copied": ["cp"],
+    "converted": "qemu-img convert -O qcow2".split(),
+    "compressed": "qemu-img convert -c -O qcow2".split(),
+}
+
+
+@pytest.mark.parametrize("is_published", [False, True], ids=["a host's own", "published again"])
+@pytest.mark.parametrize("how", REMAKES)
+def test_a_vm_moves_onto_a_base_with_the_same_data(rig, a, b, how, is_published):
+    top, other = overlay(rig, base := large_base(rig)), rig.directory / "other"
+    os.utime(base, (1, 1))
     Counting(rig, a, QEMU, *drive(top))
-    if case == "converted":
-        run("qemu-img", "convert", "-O", "qcow2", base, other)
-    else:
-        os.utime(shutil.copy(base, other), (1, 1))
+    run(*REMAKES[how], base, other)
+    if is_published:
+        other = other.replace(base)
+    arriving = Counting(rig, b, QEMU, *on_base(top, other), incoming=True)
+    assert_moves(a, b, arriving)
+    assert holds_the_write(arriving)
+
+
+@pytest.mark.parametrize(
+    "change, why",
+    [("write -P 1 1048640k 1", REPLACED), ("write 1536M 1", NO_COPY), ("write 0 1", NO_COPY)],
+    ids=["published with a byte between the samples", "a further cluster", "another byte"],
+)
+def test_but_not_onto_one_that_is_nearly_the_same(rig, a, b, change, why):
+    top, other = overlay(rig, base := large_base(rig)), rig.directory / "other"
+    leaving = Counting(rig, a, QEMU, *drive(top))
+    run("qemu-io", "-c", change, shutil.copy(base, other))
+    if why == REPLACED:
         other = other.replace(base)
     Counting(rig, b, QEMU, *on_base(top, other), incoming=True)
+    assert_stays(a, b, leaving, why)
+
+
+@pytest.mark.parametrize("of", ["the base", "the disk"])
+def test_a_vm_stays_while_the_name_of_a_data_file_stands_for_another(rig, a, b, qemu, of):
+    data, aside = rig.directory / "data", rig.directory / "aside"
+    file = image(rig, "-o", f"data_file={data},data_file_raw=on", name="tables")
+    top = overlay(rig, file) if of == "the base" else file
+    run("qemu-io", "-c", "write -P 0x5A 0 64k", file)
+    leaving = Counting(rig, a, qemu, *drive(top))
+    data.rename(aside)
+    run("truncate", "-s", "2G", data)
+    refusing = Counting(rig, b, qemu, *drive(top), incoming=True)
+    assert_stays(a, b, leaving, REPLACED)
+
+    refusing.process.kill()
+    wait_until(lambda: not b.vms(), "that QEMU to go")
+    aside.replace(data)
+    arriving = Counting(rig, b, qemu, *drive(top), incoming=True)
+    assert move(a, b) == "completed" and holds_the_write(arriving)
+
+
+@known_issue("a host's own base in another format is refused")
+def test_a_vm_moves_onto_a_raw_conversion_of_its_base(rig, a, b):
+    top, other = overlay(rig, base := large_base(rig)), rig.directory / "other"
+    run("qemu-img", "convert", "-O", "raw", base, other)
+    pair(
+        rig,
+        a,
+        b,
+        QEMU,
+        drive(top),
+        drive(f"{top},backing.driver=raw,backing.file.filename={other}"),
+    )
     ended = a.wait(a.migrate("db1", b).id)
     with the_known_issue():
         assert ended.outcome == "completed"
-
-
-@known_issue("a qcow2's external data file is not compared")
-def test_a_guest_keeps_its_base_though_the_data_file_was_replaced(rig, a, b):
-    def with_data(name, pattern):
-        data = rig.directory / f"{name}.raw"
-        file = image(rig, "-o", f"data_file={data},data_file_raw=on", name=name)
-        run("qemu-io", "-c", f"write -P {pattern} 0 64k", file)
-        return file, data
-
-    (base, old), (_, new) = with_data("base", "0x5A"), with_data("new", "0x11")
-    leaving = Counting(rig, a, QEMU, *(options := drive(overlay(rig, base))))
-    new.replace(old)
-    arriving = Counting(rig, b, QEMU, *options, incoming=True)
-    has_moved = a.wait(a.migrate("db1", b).id).outcome == "completed"
-    with the_known_issue():
-        assert holds_the_write(arriving if has_moved else leaving)

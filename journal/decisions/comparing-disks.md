@@ -14,8 +14,8 @@
 
 1. The chains have the same depth, and no header has come to name another base. The disk has the same size, or a larger one if it is raw.
 2. The same inode is the same file. For one that is only read, the length and time have to agree too.
-3. If the source's file was replaced, nothing else will do, but a copy that has kept its length, time and samples.
-4. Otherwise a copy needs the same length and samples. One of a writable image must not be older than the last write, which can be known only in the pause.
+3. If the source's file was replaced, nothing else will do, but a copy that has kept its length, time and samples. A read-only file whose successor has [all the same data](../bugs/qemu/identical-base-is-refused.md) does not count as replaced.
+4. Otherwise a copy needs the same length and samples, or as a read-only qcow2 the same clusters and samples of those. One of a writable image must not be older than the last write, which can be known only in the pause.
 
 A disk that libvirt copies along is held only to its size and to rule 3, since Nova makes the bases of swap and ephemeral disks anew on each host. Flash is left out, since its contents travel with the devices' state.
 

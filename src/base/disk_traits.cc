@@ -17,7 +17,7 @@ void disk_fields(auto& disk, auto io) {
 
 void image_fields(auto& image, auto io) {
   io(std::quoted(image.name), std::quoted(image.backing_name), image.is_writable, image.is_replaced,
-     image.inode, image.file_bytes, image.modified_ns, image.digest);
+     image.inode, image.file_bytes, image.modified_ns, image.digest, image.data_digest);
 }
 
 std::string chain_of(const DiskTraits& disk) {
@@ -37,6 +37,7 @@ bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0 || there.inode == 0) return true;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
+  if (here.data_digest != 0 && there.data_digest != 0) return here.data_digest == there.data_digest;
   return here.file_bytes == there.file_bytes &&
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
 }

@@ -31,8 +31,8 @@ struct Driver {
 // Null unless the node has those functions.
 Driver* find_driver_in(BlockDriverState* node, void* functions);
 
-// The other children of the same parent that hold bytes of its image, such as a qcow2's data file
-// or a VMDK's extents. A backing image is not among them.
+// The other children of the same parent that hold bytes of its image, such as a qcow2's data file.
+// A backing image is not among them.
 std::vector<BdrvChild*> parts_beside(BdrvChild* primary);
 
 }  // namespace pageferry::qemu::block_layer

@@ -215,12 +215,33 @@ Result<Image> image_of(BlockDriverState* node) {
   qemu().backing_name(node, backing_name.data(), backing_name.size());
   Image image{.traits = {.name = file_of(node),
                          .backing_name = backing_name.data(),
-                         .is_writable = (qemu().flags(node) & kWritable) != 0}};
+                         .is_writable = (qemu().flags(node) & kWritable) != 0},
+              .is_qcow2 = driver_of(node) == "qcow2"};
   if (int fd = descriptor_of(node); fd >= 0) {
     image.file = Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
     if (!image.file) return fail_errno("copying QEMU's descriptor of {}", image.traits.name);
   }
   return image;
+}
+
+std::vector<BdrvChild*> parts_of(BdrvChild* image) {
+  return parts_beside(qemu().primary_child(image->node));
+}
+
+Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain,
+                   std::vector<Drive>& drives) {
+  for (size_t level = 0; level < chain.size(); ++level) {
+    for (BdrvChild* child : parts_of(chain[level])) {
+      Drive& part = drives.emplace_back();
+      part.address = fmt::format("{} {} {}", whole.address, level, child->name);
+      part.is_flash = whole.is_flash;
+      part.traits.is_copied = whole.traits.is_copied;
+      if (level > 0) part.images.push_back({.traits = {.name = whole.images[0].traits.name}});
+      part.images.push_back(PF_TRY(image_of(child->node)));
+      part.images.back().traits.is_writable = whole.images[level].traits.is_writable;
+    }
+  }
+  return {};
 }
 
 bool is_taken_with_bitmaps(BlockDriverState* node) {
@@ -298,7 +319,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
   std::vector<Drive> found;
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
-    Drive& drive = found.emplace_back();
+    Drive drive;
     std::string device = take_text(qemu().device_name(backend));
     drive.is_flash = device.starts_with("/machine/system.flash");
     drive.address = take_text(exports.qdev_get_dev_path(qemu().device(backend)));
@@ -312,6 +333,8 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
         driver_of(chain[0]->node) == "raw" || storage_of(chain[0]->node) == chain[0]->node;
     drive.traits.is_copied = is_mirrored(backend);
     drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
+    PF_TRY(add_parts(drive, chain, found));
+    found.push_back(std::move(drive));
   }
   return found;
 }
@@ -363,6 +386,7 @@ Result<> check_readable() {
       if (qemu().is_scsi_generic(storage_of(image->node))) continue;
       // A host's drive may be empty, and another node of the guest's cluster may reserve a disk.
       PF_TRY(check_storage(image, {ENOMEDIUM, EBADE}));
+      for (BdrvChild* part : parts_of(image)) PF_TRY(check_storage(part));
     }
   }
   return {};

@@ -25,9 +25,11 @@ std::vector<Node> nodes();
 struct Image {
   ImageTraits traits;  // As far as QEMU knows them.
   Fd file;             // A copy of QEMU's descriptor, if it is a file or a device.
+  bool is_qcow2 = false;
 };
 
-// One of the guest's, with a medium.
+// One of the guest's, with a medium. Each further file of an image, such as a qcow2's data file,
+// counts as a drive of its own, below the top image unless it is part of that.
 struct Drive {
   std::string address;  // On its bus, or else its name.
   bool is_flash = false;

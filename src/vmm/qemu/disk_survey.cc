@@ -4,10 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#define XXH_INLINE_ALL  // So that no further library is loaded into QEMU.
-#include <xxhash.h>
+#include <algorithm>
+#include <array>
 
 #include "base/units.h"
+#include "vmm/qemu/image_digest.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -16,25 +17,12 @@ namespace {
 // The agent waits a second for a description.
 constexpr Duration kPatience = 800ms;
 
-// Both hosts have to take the same samples.
-constexpr uint64_t kSamples = 32;
-constexpr uint64_t kSampleBytes = 64 * kKiB;
+int64_t time_of(const struct stat& file) {
+  return file.st_mtim.tv_sec * (1s / 1ns) + file.st_mtim.tv_nsec;
+}
 
-// They are spread evenly, from the file's start to its end. Returns 0 if one cannot be read.
-uint64_t digest_of(const block_layer::Image& image) {
-  struct alignas(4 * kKiB) Sample : std::array<char, kSampleBytes> {};
-  auto sample = std::make_unique<Sample>();
-  uint64_t pieces = (image.traits.file_bytes + kSampleBytes - 1) / kSampleBytes, digest = 0;
-  for (uint64_t index = 0; index < std::min(pieces, kSamples); ++index) {
-    uint64_t piece = pieces <= kSamples ? index : index * (pieces - 1) / (kSamples - 1);
-    uint64_t offset = piece * kSampleBytes;
-    uint64_t bytes = std::min(kSampleBytes, image.traits.file_bytes - offset);
-    ssize_t count =
-        ::pread(image.file.get(), sample->data(), kSampleBytes, static_cast<off_t>(offset));
-    if (std::cmp_not_equal(count, bytes)) return 0;
-    digest = XXH64(sample->data(), bytes, digest);
-  }
-  return digest;
+DiskSurvey::Version version_of(const struct stat& file) {
+  return {file.st_dev, file.st_ino, file.st_size, time_of(file)};
 }
 
 bool is_same_file(const struct stat& one, const struct stat& other) {
@@ -43,6 +31,36 @@ bool is_same_file(const struct stat& one, const struct stat& other) {
 }
 
 }  // namespace
+
+// An update may lie between any samples, so all of both files is read, once.
+void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
+  struct stat opened{}, named{};
+  const char* name = image.traits.name.c_str();
+  if (!image.file || image.traits.is_writable || ::fstat(image.file.get(), &opened) != 0 ||
+      ::stat(name, &named) != 0 || !S_ISREG(opened.st_mode) || !S_ISREG(named.st_mode) ||
+      is_same_file(opened, named))
+    return;
+  // A copy that has kept its time is known by its samples.
+  if (opened.st_size == named.st_size && time_of(opened) == time_of(named)) return;
+  Fd successor(::open(name, O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!successor || ::fstat(successor.get(), &named) != 0) return;
+
+  auto has_same_data = [&] {
+    auto digest_of = [&](const Fd& file, const struct stat& status, Coverage coverage) {
+      uint64_t digest = image.is_qcow2 ? digest_of_qcow2(file, coverage) : 0;
+      return digest != 0 ? digest : digest_of_file(file, status.st_size, coverage);
+    };
+    return std::ranges::all_of(
+        std::array{Coverage::kSamples, Coverage::kWhole}, [&](auto coverage) {
+          uint64_t digest = digest_of(image.file, opened, coverage);
+          return digest != 0 && digest == digest_of(successor, named, coverage);
+        });
+  };
+  std::scoped_lock lock(comparing_);
+  std::pair both(version_of(opened), version_of(named));
+  if (may_read && !equals_.contains(both) && has_same_data()) equals_.insert(both);
+  if (equals_.contains(both)) image.file = std::move(successor);
+}
 
 Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) {
   if (!image.file) return true;
@@ -60,15 +78,18 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
   if (S_ISREG(opened.st_mode)) {
     traits.inode = opened.st_ino;
     traits.file_bytes = opened.st_size;
-    traits.modified_ns = opened.st_mtim.tv_sec * (1s / 1ns) + opened.st_mtim.tv_nsec;
-    Version version{opened.st_dev, traits.inode, traits.file_bytes, traits.modified_ns};
-    auto [sampled, digest] = digests_.with([&](auto& known) { return known[traits.name]; });
-    if (sampled == version) traits.digest = digest;
+    traits.modified_ns = time_of(opened);
+    Digests digests = digests_.with([&](auto& known) { return known[traits.name]; });
+    if (digests.version != version_of(opened)) digests = {version_of(opened)};
     Sampling needed = traits.is_writable ? Sampling::kAll : Sampling::kReadOnly;
-    if (traits.digest == 0 && sampling >= needed) {
-      traits.digest = digest_of(image);
-      digests_.with([&](auto& known) { known[traits.name] = {version, traits.digest}; });
+    if (digests.of_file == 0 && sampling >= needed) {
+      digests.of_file = digest_of_file(image.file, traits.file_bytes, Coverage::kSamples);
+      if (image.is_qcow2 && !traits.is_writable)
+        digests.of_data = digest_of_qcow2(image.file, Coverage::kSamples);
+      digests_.with([&](auto& known) { known[traits.name] = digests; });
     }
+    traits.digest = digests.of_file;
+    traits.data_digest = digests.of_data;
   }
   return !is_removed && !traits.is_replaced;
 }
@@ -85,6 +106,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   Traits::Disks disks;
   for (block_layer::Drive& drive : drives) {
     for (block_layer::Image& image : drive.images) {
+      if (!is_waiting && !drive.is_flash) follow_name(image, sampling != Sampling::kNone);
       bool has_its_name = PF_TRY(identify(image, drive.is_flash ? Sampling::kNone : sampling));
       if (is_waiting && !has_its_name) {
         return fail(Error::Kind::kRefused,

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <future>
 #include <map>
+#include <mutex>
+#include <set>
 #include <tuple>
 
 #include "base/synchronized.h"
@@ -28,16 +30,26 @@ class DiskSurvey {
   // either takes long.
   Result<Traits::Disks> take_in_time();
 
- private:
   // A device, an inode, a size and a time of change.
   using Version = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
 
+ private:
+  struct Digests {
+    Version version;
+    uint64_t of_file = 0;
+    uint64_t of_data = 0;
+  };
+
+  // If a read-only image's name has come to stand for another file with the very same data, that
+  // file takes its place.
+  void follow_name(block_layer::Image& image, bool may_read);
   // Fills in what the file system knows. Returns whether the image's name still stands for it.
   Result<bool> identify(block_layer::Image& image, Sampling sampling);
 
   const Exports& qemu_;
-  Synchronized<std::map<std::string, std::pair<Version, uint64_t>>>
-      digests_;  // By the images' names.
+  Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
+  std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
+  std::set<std::pair<Version, Version>> equals_;
   std::future<Result<Traits::Disks>> under_way_;
   std::packaged_task<Result<Traits::Disks>()> next_look_;
   std::atomic<bool> is_due_ = false;
