@@ -32,7 +32,7 @@ bool has_seen_a_swap();
 bool has_seen_a_resize();
 // The same for the commands that migrate or save a VM, or ask what would block that.
 Result<> call_before_copies(void (*call)());
-// The same once `device_add` has returned, whether or not it has failed.
+// The same once `device_add` or a disk's snapshot has returned, whether or not it has failed.
 Result<> call_after_plugs(void (*call)());
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.

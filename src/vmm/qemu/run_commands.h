@@ -34,7 +34,7 @@ class RunCommands {
   // Before QEMU starts. A `cont` that would start the VM fails as `admit` does, which has to wait
   // at the gate in its place.
   void ask_before_cont(std::function<Result<>()> admit) { admit_cont_ = std::move(admit); }
-  // Before QEMU starts. It is called with the big lock, after each `device_add`.
+  // Before QEMU starts. It is called with the big lock, after each `device_add` or snapshot.
   void on_plug(std::function<void()> call) { on_plug_ = std::move(call); }
   // Call it on QEMU's main thread, before that serves a monitor.
   Result<> install();
