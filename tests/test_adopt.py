@@ -327,6 +327,24 @@ def test_a_sites_own_wrapper_is_left_alone(host, set_aside, command):
     assert "own wrapper" in done.stderr if "adopt" in command else done.returncode == 0
 
 
+@pytest.mark.parametrize("by_hand", ["mv", "cp --remove-destination"])
+@pytest.mark.parametrize("command", ["adopt --undo", "adopt"])
+def test_a_qemu_that_was_put_back_by_hand_is_upgraded_again(host, by_hand, command):
+    host.run(f"pageferry adopt; {by_hand} {QEMU}.distrib {QEMU}; pageferry {command}")
+    host.upgrade_qemu()
+    assert host.run(f"{QEMU} -version") == "2 -version\n"
+    assert host.is_adopted() == (command == "adopt")
+
+
+def test_one_that_has_missed_an_upgrade_is_named_with_the_way_out(host):
+    host.run(f"pageferry adopt; mv {QEMU}.distrib {QEMU}")
+    host.upgrade_qemu()
+    assert "If it is an old QEMU, remove it" in host.run("pageferry adopt --undo")
+    host.run(f"rm {QEMU}; pageferry adopt --undo")
+    host.upgrade_qemu()
+    assert host.run(f"{QEMU} -version") == "3 -version\n"
+
+
 @pytest.mark.parametrize("between", [" ", "\n    "], ids=["on its line", "on a new line"])
 def test_a_list_of_ours_that_the_operator_has_added_to_stays(host, between):
     host.write(AGENT_TOML, "")

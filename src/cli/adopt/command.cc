@@ -18,6 +18,7 @@
 #include "cli/text.h"
 #include "daemon/config_reader.h"
 #include "os/memfd.h"
+#include "vmm/qemu/launch.h"
 
 namespace pageferry::cli {
 namespace {
@@ -198,6 +199,12 @@ bool is_readable(const fs::path& file, std::string_view text) {
 // The path comes first, and whatever state the files are in.
 Result<Plan> plan_undoing(const Options& options) {
   Plan plan{PF_TRY(plan_returning_qemus_path())};
+  if (is_qemus_path_the_sites()) {
+    plan.notes.push_back(
+        fmt::format("{0} stays as it is, since it may be this site's wrapper for {1}. If it is an "
+                    "old QEMU, remove it and run this again.",
+                    qemu::kUsualQemu, qemu::kMovedQemu));
+  }
   if (a_domain_runs_on_pageferry(options)) {
     plan.notes.emplace_back(
         "Domains still run on pageferry, so the settings that they need stay. Run this again when "

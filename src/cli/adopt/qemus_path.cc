@@ -21,18 +21,22 @@ Result<std::string> dpkgs_place() {
   return output_of(fmt::format("dpkg-divert --truename {}", kUsualQemu));
 }
 
+// Whether QEMU's path has the very program that its package has installed.
+bool has_packaged_qemu() {
+  Result<std::string> sum = output_of(fmt::format("md5sum <{}", kUsualQemu));
+  Result<std::string> sums = output_of("dpkg-query --control-show qemu-system-x86 md5sums");
+  return sum && sums && sums->contains(sum->substr(0, sum->find(' ')));
+}
+
 // Whether the site has moved QEMU to where we would, and has put something of its own before it.
 // Our steps divert only while our link is at the path. If they are interrupted they may leave a
 // second QEMU, but then dpkg's is at the path.
 bool has_sites_wrapper(bool is_diverted) {
   std::error_code ignored;
   if (qemu::is_emulator(kUsualQemu) || !is_there(kUsualQemu)) return false;
-  if (is_diverted) return true;
-  if (!is_there(kMovedQemu)) return false;
+  if (!is_diverted && !is_there(kMovedQemu)) return false;
   if (fs::is_symlink(kUsualQemu, ignored)) return true;
-  if (fs::equivalent(kUsualQemu, kMovedQemu, ignored)) return false;
-  Result<std::string> changed = output_of("dpkg --verify qemu-system-x86");
-  return !changed || (*changed + '\n').contains(fmt::format(" {}\n", kUsualQemu));
+  return !fs::equivalent(kUsualQemu, kMovedQemu, ignored) && !has_packaged_qemu();
 }
 
 Step tell_dpkg(std::string what, std::string_view verb) {
@@ -56,6 +60,8 @@ Result<Fd> lock_packages() {
   return file;
 }
 
+bool is_qemus_path_the_sites() { return has_sites_wrapper(dpkgs_place() == kMovedQemu); }
+
 Result<Steps> plan_taking_qemus_path() {
   if (!is_there(kEmulator)) return fail(kRefused, "install the package pageferry-libvirt first");
   std::string place = PF_TRY(dpkgs_place());
@@ -67,7 +73,8 @@ Result<Steps> plan_taking_qemus_path() {
                 "{} is this site's own wrapper for {}, and would be lost. Put QEMU back first",
                 kUsualQemu, kMovedQemu);
   }
-  const char* real = is_diverted || is_ours ? kMovedQemu : kUsualQemu;
+  const bool is_set_aside = is_ours || (is_diverted && !is_there(kUsualQemu));
+  const char* real = is_set_aside ? kMovedQemu : kUsualQemu;
   if (!is_there(real)) return fail(kRefused, "{} is missing; reinstall qemu-system-x86", real);
   if (std::error_code ignored;
       !is_ours && is_there(kHostsChoice) && !fs::equivalent(kHostsChoice, real, ignored)) {
@@ -78,7 +85,7 @@ Result<Steps> plan_taking_qemus_path() {
   }
 
   Steps steps;
-  if (!is_ours && !is_diverted) {
+  if (!is_set_aside) {
     steps.emplace_back(fmt::format("keep QEMU as {}", kMovedQemu),
                        [] { return replace_by_hard_link(kMovedQemu, kUsualQemu); });
   }
@@ -98,7 +105,7 @@ Result<Steps> plan_returning_qemus_path() {
   if (has_sites_wrapper(is_diverted)) return steps;
   if (is_diverted)
     steps.push_back(tell_dpkg(fmt::format("have dpkg upgrade QEMU at {}", kUsualQemu), "remove"));
-  if (is_there(kMovedQemu) && (is_ours || is_diverted)) {
+  if (is_there(kMovedQemu) && (is_ours || (is_diverted && !is_there(kUsualQemu)))) {
     steps.emplace_back(fmt::format("put QEMU back at {}", kUsualQemu),
                        [] { return replace_by_hard_link(kUsualQemu, kMovedQemu); });
   } else if (is_ours) {
