@@ -89,7 +89,8 @@ def cancelled_move(vm, a, b):
     wait_until(lambda: not b.vms(), "the VMM at b to exit")
 
 
-def test_no_vm_is_said_to_stay_that_has_left_unrecorded(rig, a, b):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_no_vm_is_said_to_stay_that_has_left_unrecorded(rig, a, b, reboots):
     vm = rig.vm(SMALL)
     leaving = vm.boot(a)
     cancelled_move(vm, a, b)
@@ -97,11 +98,18 @@ def test_no_vm_is_said_to_stay_that_has_left_unrecorded(rig, a, b):
     arriving = vm.expect(b)
     a.migrate(vm.name, b)
     assert_moved(vm, a, b, leaving, arriving)
+    wait_until(lambda: a.log.read_text().count("migration ended") == 2, "the second ending")
     a.kill()
+    if reboots:
+        shutil.rmtree(f"{a.vmm_socket}.shown")
     a.start()
-    for words in (["cancel"], ["status", "--watch"]):
-        said = a.cli(*words, vm.name)
-        assert said.returncode == 5 and "no longer on this host" in said.stderr
+    refused, watched = a.cli("cancel", vm.name), a.cli("status", "--watch", vm.name)
+    assert refused.returncode == 5
+    if reboots:
+        assert "no longer on this host" in refused.stderr
+        assert watched.returncode == 15 and "EARLIER move" in watched.stdout
+    else:
+        assert watched.returncode == 0 and f"Moved {vm.name} to b" in watched.stdout
 
 
 @pytest.mark.parametrize("disk", ["old", "full", "good"])

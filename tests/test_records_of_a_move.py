@@ -4,7 +4,6 @@ import shutil
 import subprocess
 
 import pytest
-from known import known_issue, the_known_issue
 from rig import wait_until
 from rig.disk import on_a_full_disk
 from staging import SMALL, Staged
@@ -45,18 +44,16 @@ def test_a_move_that_ended_after_a_slow_resume_waits_for_no_disk(rig, a, b):
         assert "disk" not in a.status(move.id).waiting_for
 
 
-@known_issue("status of a name is refused once the VM that stayed has exited")
 def test_a_name_means_the_latest_move_though_the_vmm_has_exited(rig, a, b):
     with Staged(rig, a, b) as move:
         a.cancel(move.reach("precopy").id)
         move.assert_stays("cancelled")
         kill(move.leaving, a)
         said = a.cli("status", move.vm.name)
-        with the_known_issue():
-            assert said.returncode == 0, said.stderr
+        assert said.returncode == 0, said.stderr
+        assert "EARLIER move" in said.stdout and "it has stopped here" in said.stdout
 
 
-@known_issue("a restart forgets a move that began on a full disk")
 def test_the_ending_of_a_move_that_began_on_a_full_disk_outlasts_a_restart(rig, b):
     a, vm = rig.host("a", start=False), rig.vm(SMALL)
     a.agent_wrapper = on_a_full_disk(a.config["state_dir"])
@@ -68,11 +65,9 @@ def test_the_ending_of_a_move_that_began_on_a_full_disk_outlasts_a_restart(rig, 
     assert a.stop() == 0
     a.start()
     said = a.cli("status", move)
-    with the_known_issue():
-        assert said.returncode == 0, said.stderr
+    assert said.returncode == 0, said.stderr
 
 
-@known_issue("a start on an empty disk forgets the endings that a backup lacks")
 def test_an_ending_outlasts_an_empty_disk_and_then_an_old_one(rig, a, b):
     vm = rig.vm(SMALL)
     vm.boot(a), vm.expect(b)
@@ -86,11 +81,9 @@ def test_an_ending_outlasts_an_empty_disk_and_then_an_old_one(rig, a, b):
     assert b.stop() == 0
     restart_from(a, None)
     restart_from(a, backup)
-    with the_known_issue():
-        assert a.status(move).outcome == "completed"
+    assert a.status(move).outcome == "completed"
 
 
-@known_issue("an old disk opens an abandoned move again")
 def test_an_abandoned_move_stays_closed_on_an_old_disk(rig, a, b):
     """An open one holds up the host's drain and its reboot."""
     with Staged(rig, a, b) as move:
@@ -103,8 +96,7 @@ def test_an_abandoned_move_stays_closed_on_an_old_disk(rig, a, b):
         wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the abandon")
         assert b.wait(move.id).outcome == "unknown"
     restart_from(b, backup)
-    with the_known_issue():
-        assert b.status(move.id).outcome == "unknown"
+    assert b.status(move.id).outcome == "unknown"
 
 
 def test_an_old_disk_calls_no_vm_paused_that_has_been_resumed(rig, a, b):

@@ -1,5 +1,7 @@
 """A VM whose source VMM has died is kept until an attempt takes it, or an operator gives it up."""
 
+import os
+import re
 import shutil
 import signal
 import subprocess
@@ -583,7 +585,8 @@ def test_a_later_attempt_can_be_taken_over_though_the_disk_tells_of_the_first(ri
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
-def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, disk):
+@pytest.mark.parametrize("noted", ["whole", "in short"])
+def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, disk, noted):
     a, b = (rig.host(name, {"migration.peer_timeout": "3s"}) for name in "ab")
     state, old = b.config["state_dir"], rig.directory / "old"
     with Staged(rig, a, b) as move:
@@ -617,6 +620,9 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
         shutil.rmtree(state)
         if disk == "old":
             shutil.copytree(old, state)
+        if noted == "in short":  # As by the last release, or in a full /run.
+            text = os.readlink(link := f"{b.vmm_socket}.shown/{move.id}")
+            os.unlink(link), os.symlink(re.sub('"[0-9a-f]+"', '""', text), link)
         b.start()
         attached = b.log.read_text().count('"VMM attached"')
         second.process.signal(signal.SIGCONT)
@@ -625,7 +631,8 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
         wait_until(
             lambda: b.vms() and any(one.phase for one in b.migrations()), "the VMM to attach"
         )
-        assert "may be stale" in b.cli("take-over", move.id, "--source-is-powered-off").stderr
+        refusal = b.cli("take-over", move.id, "--source-is-powered-off")
+        assert ("has already ended" if noted == "whole" else "may be stale") in refusal.stderr
 
 
 @pytest.mark.parametrize("returns", ["in postcopy", "after its loss"])

@@ -111,9 +111,11 @@ Result<v1::Migration> Listing::status(std::string_view id_or_vm) {
   // A VMM may have brought a later one meanwhile.
   std::vector<v1::Migration> now_known = migrations();
   auto later = std::find_if(now_known.rbegin(), now_known.rend(), is_meant);
-  const v1::Migration& last = later != now_known.rend() ? *later : *latest;
-  // Under a manager, the answer says what has become of the VM since.
-  if (!last.managed()) PF_TRY(check_is_still_here(last));
+  v1::Migration last = later != now_known.rend() ? *later : *latest;
+  // Under a manager, LibvirtControl says what has become of the VM.
+  if (!last.managed() && !check_is_still_here(last))
+    last.set_since(
+        "it has stopped here, or has left by a move of which this host has lost the record");
   return last;
 }
 

@@ -1,6 +1,6 @@
 # An agent that starts without a move's record forgets its ending
 
-**Open.** No cure was tried yet.
+**Fixed.** Cost: a page of `/run` for each ending in the history, so 4 MiB at most. A reboot on a disk that is still full forgets.
 
 Found by an independent tester.
 - If the disk was full before the move began, `status ID` exits with 4 after a restart, and `status VM` answers from an earlier move.
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** The note beside the socket has the ending, but `ShownFigures::recall` deletes a source's note whose record the disk lacks. Nor has that note the VM's name.
 
-**What is left to try.** Keep such notes, up to a bound, with enough in them to list the move.
+**Fix.** The note kept the whole record for one kind of ending, that of an attempt without a VMM. It now does so for every ending, and a starting agent puts those in the place of records that its disk lacks or has open, and writes them there. The notes go with the history's surplus. The same cures [an abandoned move on an old disk](../fleet/old-disk-opens-an-abandoned-move.md).
 
-**Tests.** `test_the_ending_of_a_move_that_began_on_a_full_disk_outlasts_a_restart` and `test_an_ending_outlasts_an_empty_disk_and_then_an_old_one` are expected to fail.
+**Tests.** `test_the_ending_of_a_move_that_began_on_a_full_disk_outlasts_a_restart` and `test_an_ending_outlasts_an_empty_disk_and_then_an_old_one`.

@@ -88,6 +88,7 @@ Result<> History::save(const v1::Migration& migration) {
     v1::Migration& known = records_[record.id()];
     if (known.has_namesake()) record.set_has_namesake(true);  // No ledger knows of that.
     known = record;
+    shown_.keep(record);
     tell_if_ended(record);
   }
   return store(record.id());
@@ -102,6 +103,7 @@ Result<> History::amend(const std::string& id, const std::function<bool(v1::Migr
     if (!change(found->second)) return {};
     amending_.insert(id);
     shown_.note(found->second, had_namesake && !found->second.has_namesake());
+    shown_.keep(found->second);
     tell_if_ended(found->second);
   }
   return store(id);
@@ -261,6 +263,7 @@ std::vector<v1::Migration> History::of_vm(std::string_view vm) const {
 }
 
 void History::load() {
+  ScopedLock disk_lock(disk_mutex_);
   ScopedLock lock(mutex_);
   std::error_code error;
   for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
@@ -273,22 +276,14 @@ void History::load() {
         forget_blackout(*record);
       }
       records_[record->id()] = *record;
-      last_number_ = std::max(last_number_, place_of(*record));
     } else {
       log::warn("record skipped", {{"file", file.native()}, {"error", record.error().message}});
     }
   }
-  shown_.recall([&](const std::string& id) PF_REQUIRES(mutex_) {
-    auto found = records_.find(id);
-    return found == records_.end() ? nullptr : &found->second;
-  });
-  for (const v1::Migration& ended : shown_.endings_without_vmm()) {
-    v1::Migration& known = records_[ended.id()];
-    if (known.phase() != v1::PHASE_ENDED) known = ended;
-    last_number_ = std::max(last_number_, place_of(known));
-  }
+  unwritten_ = shown_.recall(records_);
   for (const auto& [id, record] : records_) {
     if (is_closed(record)) ever_ended_.insert(id);
+    last_number_ = std::max(last_number_, place_of(record));
   }
 }
 

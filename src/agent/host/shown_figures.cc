@@ -11,6 +11,7 @@
 #include <optional>
 #include <sstream>
 
+#include "agent/host/as_shown.h"
 #include "agent/host/left_paused.h"
 #include "daemon/printable.h"
 
@@ -35,6 +36,7 @@ bool has_taken_vm(const v1::Migration& attempt) {
          attempt.outcome() == v1::OUTCOME_LOST;
 }
 
+// No ledger has such an ending, so a disk that is old or empty would let the move begin again.
 bool has_found_no_vmm(const v1::Migration& ended) {
   return ended.role() == v1::ROLE_DESTINATION && has_stayed(ended.outcome()) &&
          !ended.has_presence_id() && !ended.has_kept_in();
@@ -86,14 +88,14 @@ void ShownFigures::Figures::put_ending(int shown, v1::Migration& open) const {
   open.clear_standstill();
 }
 
-void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)>& find) {
+std::set<std::string> ShownFigures::recall(Records& records) {
   ScopedLock lock(mutex_);
+  std::set<std::string> restored;
   std::error_code error;
   for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
     const std::string id = entry->path().filename();
     std::istringstream text(fs::read_symlink(entry->path(), error));
     Figures figures;
-    v1::Migration* record = find(id);
     text >> figures.millionths >> figures.passes >> figures.berth >> figures.outcome >>
         figures.source_has_ended;
     bool is_sound = !text.fail();
@@ -103,6 +105,12 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
         figures.runs_twice >> figures.arrived_stopped;
     const bool tells_of_pause = !text.fail();
     std::getline(text >> std::ws, figures.arrived_at);
+    if (std::optional<v1::Migration> whole = from_hex(figures.record);
+        whole && whole->id() == id && !is_closed(records[id])) {
+      records[id] = *std::move(whole);
+      restored.insert(id);
+    }
+    v1::Migration* record = records.contains(id) ? &records[id] : nullptr;
     bool is_open_here = !figures.vm.empty() && figures.outcome == v1::OUTCOME_UNSPECIFIED;
     bool needs_record = figures.outcome != v1::OUTCOME_COMPLETED && !figures.has_namesake &&
                         figures.record.empty() && !is_open_here;
@@ -135,16 +143,7 @@ void ShownFigures::recall(const std::function<v1::Migration*(const std::string&)
     record->clear_waiting_for();
     record->clear_standstill();
   }
-}
-
-std::vector<v1::Migration> ShownFigures::endings_without_vmm() {
-  ScopedLock lock(mutex_);
-  std::vector<v1::Migration> endings;
-  for (const auto& [id, figures] : noted_) {
-    std::optional<v1::Migration> ended = from_hex(figures.record);
-    if (ended && ended->id() == id) endings.push_back(*std::move(ended));
-  }
-  return endings;
+  return restored;
 }
 
 // A link needs neither a descriptor nor room for data.
@@ -177,10 +176,26 @@ void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake)
     figures.outcome = has_stayed(migration.outcome()) || has_arrived ? migration.outcome()
                                                                      : v1::OUTCOME_UNSPECIFIED;
     figures.source_has_ended = migration.source_has_ended();
-    figures.record = has_found_no_vmm(migration) ? to_hex(printable(migration)) : "";
+    if (has_found_no_vmm(migration)) figures.record = to_hex(printable(migration));
   }
   without_record_.erase(migration.id());
   write(migration.id(), figures);
+}
+
+void ShownFigures::keep(const v1::Migration& record) {
+  ScopedLock lock(mutex_);
+  auto found = noted_.find(record.id());
+  if (found == noted_.end() || found->second.berth != record.berth()) return;
+  Figures figures = found->second;
+  if (is_closed(record)) {
+    figures.record = to_hex(record);
+    if (write(record.id(), figures)) return;
+  } else if (figures.outcome != v1::OUTCOME_UNSPECIFIED ||
+             figures.ending != v1::OUTCOME_UNSPECIFIED) {
+    return;
+  }
+  figures.record.clear();  // An earlier one is outdated.
+  write(record.id(), figures);
 }
 
 void ShownFigures::note_boot(const std::string& vm) {
@@ -202,9 +217,9 @@ bool ShownFigures::forget_boot(const std::string& id, uint64_t berth) {
   return true;
 }
 
-void ShownFigures::write(const std::string& id, const Figures& figures) {
+bool ShownFigures::write(const std::string& id, const Figures& figures) {
   Figures& noted = noted_[id];
-  if (figures == noted) return;
+  if (figures == noted) return true;
   fs::path draft = dir_ / ".draft";
   ::mkdir(dir_.c_str(), S_IRWXU);
   ::unlink(draft.c_str());
@@ -213,10 +228,11 @@ void ShownFigures::write(const std::string& id, const Figures& figures) {
       figures.passes, figures.berth, figures.outcome, figures.source_has_ended, figures.is_unknown,
       figures.ending, figures.has_namesake, figures.has_copied, figures.vm, figures.record,
       figures.still_paused, figures.runs_twice, figures.arrived_stopped, figures.arrived_at);
-  if (::symlink(text.c_str(), draft.c_str()) == 0 &&
-      ::rename(draft.c_str(), (dir_ / id).c_str()) == 0) {
-    noted = figures;
-  }
+  if (::symlink(text.c_str(), draft.c_str()) != 0 ||
+      ::rename(draft.c_str(), (dir_ / id).c_str()) != 0)
+    return false;
+  noted = figures;
+  return true;
 }
 
 void ShownFigures::show_ending(v1::Migration& open) {

@@ -5,15 +5,14 @@
 #include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "base/mutex.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
 
-// The highest progress and count of passes that this host has shown of each migration, and whether
-// it has shown that the VM stayed or arrived. A ledger goes with its VMM, and the disk may be
+// The highest progress and count of passes that this host has shown of each migration, and
+// its ending. A ledger goes with its VMM, and the disk may be
 // behind it, so each has a link in a folder beside the sockets. That lasts until the host reboots.
 // Failures are ignored, and leave only what the disk has. Any thread may use it.
 class ShownFigures {
@@ -21,15 +20,16 @@ class ShownFigures {
   // With an empty path it keeps nothing.
   explicit ShownFigures(std::filesystem::path dir) : dir_(std::move(dir)) {}
 
-  // Brings the records that `find` returns up to what earlier agents have noted, and
-  // forgets the migrations for which it returns null, unless the VM has arrived by them or was
-  // booted afresh, or they found no VMM, or may still be under way.
-  void recall(const std::function<v1::Migration*(const std::string& id)>& find);
-  // The noted endings of attempts here that found no VMM. No ledger has those, so without them a
-  // disk that is old or empty would let the same migration begin again.
-  std::vector<v1::Migration> endings_without_vmm();
+  using Records = std::map<std::string, v1::Migration, std::less<>>;
+
+  // Brings the disk's records up to what earlier agents have noted, and returns the ids of the
+  // endings that it has put in whole. It forgets other migrations that have no record, unless the
+  // VM has arrived by them or was booted afresh, or they may still be under way.
+  std::set<std::string> recall(Records& records);
   // Call it before they are shown. A namesake stays noted until one `rules_out_namesake`.
   void note(const v1::Migration& migration, bool rules_out_namesake = false);
+  // Call it after note(), with a record that is about to go to the disk. An ending is kept whole.
+  void keep(const v1::Migration& record);
   // Gives an open record the ending that was shown of it, if that is noted. It must not be saved
   // as it is: an ending comes with duties that are not noted here.
   void show_ending(v1::Migration& open);
@@ -61,7 +61,7 @@ class ShownFigures {
     bool has_namesake = false;             // At a destination, in any attempt.
     bool has_copied = false;               // At a destination, in any attempt.
     std::string vm;                        // Only at a destination.
-    std::string record;                    // All of it in hex, for endings_without_vmm().
+    std::string record;                    // An ending, whole and in hex.
     // These belong to `ending`, which would mislead without them.
     bool still_paused = false;
     bool runs_twice = false;
@@ -77,7 +77,7 @@ class ShownFigures {
     bool operator==(const Figures&) const = default;
   };
 
-  void write(const std::string& id, const Figures& figures) PF_REQUIRES(mutex_);
+  bool write(const std::string& id, const Figures& figures) PF_REQUIRES(mutex_);
 
   const std::filesystem::path dir_;
   CheckedMutex mutex_;
