@@ -1,7 +1,6 @@
 """A dry run does not promise a move that the waiting VMM refuses at once."""
 
 import pytest
-from known import known_issue, the_known_issue
 from staging import SMALL
 
 pytestmark = pytest.mark.heavy
@@ -17,7 +16,6 @@ def dry_run_of_a_failure(a, b, vm, reason, *flags):
     return dry_run
 
 
-@known_issue("a dry run does not look at the waiting VMM's tmpfs")
 def test_it_sees_that_the_waiting_vmms_tmpfs_is_too_small(rig, a, b):
     (small := rig.directory / "tmpfs").mkdir()
     mount = 'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"'
@@ -25,14 +23,11 @@ def test_it_sees_that_the_waiting_vmms_tmpfs_is_too_small(rig, a, b):
     vm = rig.vm(SMALL)
     vm.boot(a), vm.expect(b, "--memory-dir", small)
     said = dry_run_of_a_failure(a, b, vm, "tmpfs")
-    with the_known_issue():
-        assert said.returncode == WOULD_NOT_MOVE, said.stdout
+    assert said.returncode == WOULD_NOT_MOVE, said.stdout
 
 
-@known_issue("a dry run does not know whether the waiting VMM allows lending")
 def test_it_sees_that_the_waiting_vmm_allows_no_lending(rig, a, b):
     vm = rig.vm(SMALL)
     vm.boot(a), vm.expect(b, "--untracked-writes")
     said = dry_run_of_a_failure(a, b, vm, "lend", "--lend-pages")
-    with the_known_issue():
-        assert said.returncode == WOULD_NOT_MOVE, said.stdout
+    assert said.returncode == WOULD_NOT_MOVE, said.stdout

@@ -3,6 +3,7 @@
 import pytest
 from fake_vmm import FakeVmm, memfd
 from rig.units import MiB
+from shims import preloading
 from support import ENDLESS, own_tmpfs
 from wire import Chunk
 
@@ -50,6 +51,22 @@ def test_and_so_do_vms_that_arrive_together(rig, a, b, relay):
     relay.release()
     a.switch_over("first")
     assert a.wait("first").outcome == "completed" and vmms[0][0].read() == vmms[0][1].read()
+
+
+def test_pages_that_arrive_during_the_count_are_counted_once(rig, a, b, relay):
+    folder, link = own_tmpfs(rig, 2 * SIZE), rig.directory / "fill"
+    assert b.stop() == 0
+    b.agent_wrapper = preloading(rig, "fill_at_statfs.c", FILL=link)
+    b.start()
+    vmms = [pair(a, b, name, folder) for name in ("first", "second")]
+    relay.hold(lambda frame: isinstance(frame, Chunk))
+    a.migrate("first", relay, ENDLESS)
+    relay.wait_for_held(Chunk)
+    link.symlink_to(folder / "first")
+    a.migrate("second", b)
+    ended = a.wait("second")
+    assert ended.outcome == "completed", ended.reason
+    assert vmms[1][0].read() == vmms[1][1].read()
 
 
 def test_the_holes_of_regions_in_one_file_need_no_room(a, b):

@@ -133,6 +133,8 @@ Traits Traits::parse(std::string_view text) {
       traits.host_cpu = words_in(value);
     } else if (name == kObstacle) {
       traits.obstacle = value;
+    } else if (line == kNoLendingLine.substr(1)) {
+      traits.forbids_lending = true;
     } else if (name.starts_with(kSetting)) {
       traits.cpu_settings[std::string(name.substr(kSetting.size()))] = value;
     } else if (name.starts_with(kDisk)) {

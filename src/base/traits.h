@@ -18,6 +18,11 @@ struct Traits {
 
   static constexpr size_t kMaxBytes = size_t{16} << 10;
 
+  static constexpr std::string_view kForbidsLending =
+      "the VMM does not allow page lending (PAGEFERRY_ALLOW_LENDING); migrate without it";
+  // The library adds this line to what its VMM tells.
+  static constexpr std::string_view kNoLendingLine = "\n=lending=no";
+
   // It takes any text, and passes over lines that it does not understand.
   static Traits parse(std::string_view text);
   // Lines that would take it over `most` are left out. All that a VMM has told in so many bytes
@@ -47,6 +52,8 @@ struct Traits {
   std::map<std::string, std::string> cpu_settings;
   // By their addresses. Those that both VMMs tell are compared.
   Disks disks;
+  // Of a VMM that waits. It is not passed on.
+  bool forbids_lending = false;
 
   bool operator==(const Traits&) const = default;
 };

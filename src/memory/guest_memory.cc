@@ -18,6 +18,8 @@
 namespace pageferry {
 namespace {
 
+uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
+
 std::string how_to_get_huge_pages(const RegionFile& file, uint64_t page_bytes) {
   struct statfs mount{};
   if (::fstatfs(file.fd.get(), &mount) == 0 && mount.f_blocks > 0 && mount.f_bfree == 0) {
@@ -123,25 +125,44 @@ uint64_t GuestMemory::small_bytes_on(dev_t device) const {
   return bytes;
 }
 
+uint64_t GuestMemory::Promise::bytes_to_take() const {
+  return less(memory->hole_bytes(), hole_bytes);
+}
+
+// What the `others` leave of that region's file system. A page that one takes between our looks at
+// it and at the file system counts twice, so we look again if that could decide.
+Result<uint64_t> GuestMemory::room_for(size_t region, uint64_t needed,
+                                       std::span<const Promise> others) const {
+  auto promised = [&] {
+    uint64_t bytes = 0;
+    for (const Promise& other : others)
+      bytes += std::min(other.bytes_to_take(), other.memory->small_bytes_on(ids_[region].device));
+    return bytes;
+  };
+  for (uint64_t before = promised();;) {
+    struct statfs system{};
+    if (::fstatfs(files_[region].fd.get(), &system) != 0)
+      return fail_errno("measuring the room for guest memory");
+    uint64_t free = system.f_blocks != 0 ? system.f_bavail * kBlockBytes : UINT64_MAX;
+    uint64_t after = promised();
+    if (less(free, before) >= needed || less(free, after) < needed) return less(free, before);
+    before = after;
+  }
+}
+
 Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes,
                                  std::span<const Promise> others) const {
   uint64_t needed = 0;
   uint64_t room = 0;
   std::set<dev_t> devices;
   for (size_t region = 0; region < files_.size(); ++region) {
-    dev_t device = ids_[region].device;
-    if (!has_small_pages(region) || !devices.insert(device).second) continue;
-    struct statfs system{};
-    if (::fstatfs(files_[region].fd.get(), &system) != 0)
-      return fail_errno("measuring the room for guest memory");
-    uint64_t left = system.f_blocks != 0 ? system.f_bavail * kBlockBytes : UINT64_MAX;
-    for (const Promise& other : others)
-      left -= std::min({left, other.bytes, other.memory->small_bytes_on(device)});
-    room += std::min(left, small_bytes_on(device));
-    needed += small_bytes_on(device);
+    if (!has_small_pages(region) || !devices.insert(ids_[region].device).second) continue;
+    uint64_t bytes = small_bytes_on(ids_[region].device);
+    room += std::min(PF_TRY(room_for(region, less(bytes, hole_bytes), others)), bytes);
+    needed += bytes;
   }
-  for (const Promise& other : others) free_bytes -= std::min(free_bytes, other.bytes);
-  needed -= std::min(needed, hole_bytes);
+  for (const Promise& other : others) free_bytes = less(free_bytes, other.bytes_to_take());
+  needed = less(needed, hole_bytes);
   if (needed > std::min(room, free_bytes)) return std::unexpected(no_room_for(format_size(needed)));
   return {};
 }

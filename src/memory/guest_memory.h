@@ -46,13 +46,15 @@ class GuestMemory {
   // policy says from now on.
   Result<> prepare_for_arrival(const Puncher& puncher = {}) const;
 
-  // The small pages that another arriving VM has yet to take, which the kernel calls free.
+  // Another arriving VM. The kernel calls the small pages free that it has yet to take.
   struct Promise {
     const GuestMemory* memory = nullptr;
-    uint64_t bytes = 0;
+    uint64_t hole_bytes = 0;  // These it never takes.
+
+    uint64_t bytes_to_take() const;
   };
   // Destination: fails unless the regions of small pages have room for all but `hole_bytes`, both
-  // in their file systems and in `free_bytes` of memory, beside the `others`. It reserves nothing.
+  // in their file systems and in `free_bytes` of memory, beside the `others`.  It reserves nothing.
   Result<> check_room(uint64_t hole_bytes, uint64_t free_bytes,
                       std::span<const Promise> others) const;
 
@@ -98,6 +100,7 @@ class GuestMemory {
   void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;
+  Result<uint64_t> room_for(size_t region, uint64_t needed, std::span<const Promise> others) const;
   uint64_t small_bytes_on(dev_t device) const;
 
   VmmLayout layout_;

@@ -83,6 +83,15 @@ uint64_t set_aside_for(const VmmSession& vmm, uint64_t page_bytes,
   return std::min(held, size);
 }
 
+// The move would first empty those files. The host's own memory is told in the pools.
+Result<> check_room_in_files(Host& host, const VmmSession& vmm, uint64_t hole_bytes,
+                             const std::filesystem::path& root) {
+  hole_bytes = std::min(hole_bytes, UINT64_MAX / 2) + set_aside_for(vmm, kBlockBytes, root);
+  return host.arriving_holes.with([&](const auto& arriving) {
+    return vmm.memory().check_room(hole_bytes, UINT64_MAX, Host::promises_beside(vmm, arriving));
+  });
+}
+
 bool runs_at_destination(const Host& host, const Record& route, const VmmSession& vmm) {
   std::span shapes = vmm.memory().shapes();
   const wire::Hello hello{.id = draw_random<MigrationId>(),
@@ -173,7 +182,10 @@ Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::s
   const Traits theirs = Traits::parse(hello.traits);
   Traits ours =
       vmm && !hello.traits.empty() ? PF_TRY((*vmm)->traits_for(hello.id.value)) : Traits();
+  const bool lacks_lending = hello.lend_pages && ours.forbids_lending;
   Result<> can_run = check_can_run(theirs, on_this_host(std::move(ours), root));
+  if (can_run && lacks_lending) can_run = fail("{}", Traits::kForbidsLending);
+  if (can_run && vmm) can_run = check_room_in_files(host, **vmm, hello.hole_bytes, root);
   if (!can_run && (vmm || prospect.launches))
     prospect.obstacle = std::string_view(can_run.error().message);
 

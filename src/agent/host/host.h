@@ -100,7 +100,17 @@ struct Host {
   Departures departures;
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
-  Synchronized<std::map<const VmmSession*, uint64_t>> arriving_holes;
+  using ArrivingHoles = std::map<const VmmSession*, uint64_t>;
+  Synchronized<ArrivingHoles> arriving_holes;
+  static std::vector<GuestMemory::Promise> promises_beside(const VmmSession& vm,
+                                                           const ArrivingHoles& arriving) {
+    std::vector<GuestMemory::Promise> promises;
+    for (const auto& [other, holes] : arriving) {
+      if (other != &vm && other->alive() && !other->gone())
+        promises.push_back({&other->memory(), holes});
+    }
+    return promises;
+  }
   Metrics metrics;
   std::atomic<bool> is_stopping = false;
   mutable Watchdog watchdog;

@@ -1,6 +1,7 @@
 #include "vmm/library/steps.h"
 
 #include "base/limits.h"
+#include "base/traits.h"
 #include "os/memfd.h"
 #include "os/wait.h"
 
@@ -63,11 +64,12 @@ void Steps::note_when_stopped() {
   if (stopped > times_->began && stopped <= times_->between) times_->stopped = stopped;
 }
 
-Result<int> Steps::describe() {
-  const char* text = describe_ != nullptr ? describe_(context_) : nullptr;
-  if (text == nullptr) return fail(Error::Kind::kRefused, "the VMM does not describe its machine");
-  description_ =
-      PF_TRY(create_memfd("pageferry-traits", std::as_bytes(std::span(std::string_view(text)))));
+Result<int> Steps::describe(bool allows_lending) {
+  const char* told = describe_ != nullptr ? describe_(context_) : nullptr;
+  std::string text = told != nullptr ? told : "";
+  if (!allows_lending && text.size() + Traits::kNoLendingLine.size() <= Traits::kMaxBytes)
+    text += Traits::kNoLendingLine;
+  description_ = PF_TRY(create_memfd("pageferry-traits", std::as_bytes(std::span(text))));
   return description_.get();
 }
 

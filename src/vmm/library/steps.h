@@ -40,7 +40,7 @@ class Steps {
   // `before_callback` is called once the fence has let the VM pass.
   Result<> resume(const std::function<void()>& before_callback);
   // Returns a memfd with the VMM's traits, which stays open until the next call.
-  Result<int> describe();
+  Result<int> describe(bool allows_lending);
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
   VmFence& fence() { return fence_; }
   // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
