@@ -157,13 +157,33 @@ def drop_lock(vmm, path):
     os.close(process)
 
 
-def test_a_lock_that_the_storage_drops_is_taken_again(rig, storage, a, b):
-    vmm = (vm := rig.vm(SMALL)).boot(a)
-    drop_lock(vmm, path := next(storage.iterdir()))
+def await_lock(path):
     with open(path) as file:
         wait_until(
             lambda: lock_all(file, fcntl.F_RDLCK, fcntl.F_OFD_GETLK) != fcntl.F_UNLCK, "a lock"
         )
+
+
+def test_a_lock_that_the_storage_drops_is_taken_again(rig, storage, a, b):
+    vmm = (vm := rig.vm(SMALL)).boot(a)
+    drop_lock(vmm, path := next(storage.iterdir()))
+    await_lock(path)
+    with pytest.raises(RigError, match="would run twice"):
+        rig.vm(SMALL, name=vm.name).boot(b)
+
+
+@pytest.mark.parametrize("since", ["before the boot", "after it"])
+def test_so_is_one_whose_service_was_away(rig, storage, a, b, since):
+    switch = on_storage(rig, storage, a, "without locks")
+    if since == "before the boot":
+        switch.touch()
+    (vm := rig.vm(SMALL)).boot(a)
+    switch.touch()
+    for _ in range(2):
+        switch.with_suffix(".met").unlink(missing_ok=True)
+        await_hang(switch)
+    switch.unlink()
+    await_lock(next(storage.iterdir()))
     with pytest.raises(RigError, match="would run twice"):
         rig.vm(SMALL, name=vm.name).boot(b)
 

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
-from rig import wait_until
+from rig import RigError, wait_until
 from test_libvirt import moved
 from test_qemu_fence_stops import domain_with_a_directory
 
@@ -52,11 +52,24 @@ def test_without_one_it_resumes(rig):
     assert vm.here.virsh("domstate", "db1") == "running"
 
 
-@known_issue("QEMU's own stream makes a stale copy fresh")
 @pytest.mark.parametrize("how", ["restore", "parallel"])
 def test_a_stale_domain_stays_so(rig, how):
     (vm := Suspended(rig)).make_stale()
-    vm.carry(how)
+    with pytest.raises((VirshError, RigError), match="this copy is stale"):
+        vm.carry(how)
+    with pytest.raises(VirshError, match="this copy is stale"):
+        vm.here.virsh("resume", "db1")
+    assert vm.here.virsh("domstate", "db1") == "paused"
+    vm.here.virsh("dump", "--memory-only", "db1", vm.cloud.storage / "memory")
+
+
+@known_issue("a boot between a save and its restore is missed")
+def test_a_saved_domain_is_stale_after_a_later_boot(rig):
+    vm = Suspended(rig)
+    vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
+    vm.there.virsh("create", vm.domain.xml())
+    vm.there.virsh("destroy", "db1")
+    vm.here.virsh("restore", file)
     with contextlib.suppress(VirshError):
         vm.here.virsh("resume", "db1")
     with the_known_issue():

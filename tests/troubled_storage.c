@@ -1,6 +1,6 @@
 /* While the file $TROUBLE_WHILE exists, the folder $STORAGE is as $TROUBLE says: "full",
  * "read-only", "failing", "without locks", "hanging", "frozen", where only writes hang, or "slow to
- * flush". A call that hangs makes the file $TROUBLE_WHILE.met. */
+ * flush". A call that hangs or finds no locks makes the file $TROUBLE_WHILE.met. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -29,10 +29,14 @@ static int is(const char* trouble, int error) {
   return 1;
 }
 
-static void hang_while(const char* trouble) {
+static void note_meeting(void) {
   char met[4096];
   snprintf(met, sizeof met, "%s.met", getenv("TROUBLE_WHILE"));
-  for (; is(trouble, 0); usleep(10000)) close(creat(met, 0644));
+  close(creat(met, 0644));
+}
+
+static void hang_while(const char* trouble) {
+  for (; is(trouble, 0); usleep(10000)) note_meeting();
 }
 
 static int cannot_read(void) {
@@ -59,7 +63,11 @@ int fcntl(int fd, int command, ...) {
   va_start(more, command);
   void* argument = va_arg(more, void*);
   va_end(more);
-  if (command == F_OFD_SETLK && is_open_there(fd) && is("without locks", ENOLCK)) return -1;
+  if (command == F_OFD_SETLK && is_open_there(fd) && is("without locks", ENOLCK)) {
+    note_meeting();
+    errno = ENOLCK;
+    return -1;
+  }
   return REAL(fcntl)(fd, command, argument);
 }
 

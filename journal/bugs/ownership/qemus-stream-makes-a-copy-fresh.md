@@ -1,11 +1,20 @@
 # QEMU's own stream makes a stale copy fresh
 
-**Open.**
+**Partly fixed.** Cost: a stale copy can no longer be saved or migrated, and QEMU's own migration reads the mark once in its downtime.
 
 Found by an independent tester. `virsh resume` said "this copy is stale". After `save` and `restore`, or `migrate --parallel`, it succeeded.
 
-**Cause.** Nothing asks the fence before QEMU's own `migrate`, and the stream does not say which entry it belongs to. The new QEMU draws a fresh one. By reading, a boot between a `save` and its `restore` is missed too.
+**Cause.** Nothing asked the fence before QEMU's own `migrate`, and the stream does not say which entry it belongs to. The new QEMU draws a fresh one.
 
-**Why `migrate` is not just refused.** libvirt also uses it for `virsh dump` and for a host's shutdown, and an operator may want a stale guest's memory. The cure is a section in the stream with the entry's number, which no QEMU without today's adapter could load. It has not been tried.
+**Fix.** `migrate` fails for a stale copy, as a pause by pageferry does. The fence is asked again once the guest stands still for the stream's end, and cancels a migration that has become stale meanwhile.
+We had feared for an operator who wants that guest's memory, but `virsh dump --memory-only` needs no migration. Only a mark that shows a later run refuses: a host whose fence fails must still be able to save its guests as it shuts down.
 
-**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py) is expected to fail.
+**What is left.** A boot between the stream's end and its load, as between a `save` and its `restore`. The stream would have to name its entry. These were rejected, by reading QEMU 7.2 and 10:
+
+| option | |
+| --- | --- |
+| A section of our own | No QEMU without today's adapter could load any saved or migrated domain |
+| The spare bytes of the section `globalstate`, which every QEMU ignores | The variable is static, so its address could be had only from QEMU's machine code |
+| "Was streamed" in the source's entry, which the next QEMU takes for its own | A revert to a snapshot with memory looks the same, and is sound. So does a restore on disks that were rolled back |
+
+**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). `test_a_saved_domain_is_stale_after_a_later_boot` is expected to fail.

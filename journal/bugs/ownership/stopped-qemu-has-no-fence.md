@@ -10,7 +10,7 @@ Found by four independent testers. With the fence's directory, a guest was stopp
 
 **What failed.** To add the entry at the stop fails in the model (`BUG_ENTRY_IS_ADDED_AT_STOP`): a host that has lost its lock writes after the other's run, and passes for fresh. To keep the lock through a stop would refuse QEMU's own migration, whose source outlives the destination's start.
 
-**A bug that this caused.** An independent tester booted an image that a mirror had left behind. The fence still read it, and refused the true guest's `cont`. Before it refuses a start, the adapter now lists the disks again.
+**A bug that this caused.** An independent tester booted an image that a mirror had left behind. The fence still read it, and refused the true guest's `cont`. Before a start, the adapter now lists the disks again.
 
 **What is left.** That tester also found that a copy which comes by QEMU's own migration or `virsh restore` [had no entry](restored-domain-has-no-entry.md), and that this [makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md).
 

@@ -30,6 +30,18 @@ uint64_t digest_of(std::span<const std::byte> bytes) {
   return XXH3_64bits(bytes.data(), bytes.size()) | 1;
 }
 
+std::string own_file_in(const std::string& directory, const std::string& name, uint64_t ticket) {
+  if (directory.empty()) return "";
+  return fmt::format("{}/{}{}", directory, name,
+                     ticket != 0 ? fmt::format("@{:016x}", ticket) : "");
+}
+
+bool is_image_at(const MarkFile& file, const std::string& path) {
+  std::error_code error;
+  return file.kind() != Kind::kOwnFile &&
+         (file.path() == path || std::filesystem::equivalent(file.path(), path, error));
+}
+
 }  // namespace
 
 std::string find_directory() {
@@ -40,17 +52,23 @@ std::string find_directory() {
 Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory)
     : name_(std::move(name)),
       vm_(static_cast<uint32_t>(digest_of(std::as_bytes(std::span(name_))))),
-      image_locks_(locks) {
-  if (directory.empty()) return;
-  std::string suffix = ticket != 0 ? fmt::format("@{:016x}", ticket) : "";
-  places_.push_back(
-      {MarkFile(Kind::kOwnFile, fmt::format("{}/{}{}", directory, name_, suffix)), OwnEntry(vm_)});
+      image_locks_(locks),
+      own_file_(own_file_in(directory, name_, ticket)) {
+  if (!own_file_.empty()) places_.push_back({MarkFile(Kind::kOwnFile, own_file_), OwnEntry(vm_)});
 }
 
 void Fence::set_disks(const std::vector<std::string>& paths,
                       const std::vector<std::string>& backing) {
   ScopedLock lock(mutex_);
   auto paths_of = [&](Kind kind) -> auto& { return kind == Kind::kImage ? paths : backing; };
+  // A snapshot must not make a stale copy fresh, so its entry on the former top still counts.
+  for (Place& place : places_) {
+    if (place.file.kind() != Kind::kImage || std::ranges::count(paths, place.file.path()) > 0 ||
+        std::ranges::count(backing, place.file.path()) == 0)
+      continue;
+    place.file.unlock();
+    place.file = MarkFile(Kind::kBackingImage, place.file.path());
+  }
   std::erase_if(places_, [&](const Place& place) {
     return place.file.kind() != Kind::kOwnFile &&
            std::ranges::count(paths_of(place.file.kind()), place.file.path()) == 0;
@@ -58,11 +76,7 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   // Under a second name a file would be found locked, by ourselves.
   for (Kind kind : {Kind::kImage, Kind::kBackingImage}) {
     for (const std::string& path : paths_of(kind)) {
-      auto is_it = [&](const Place& place) {
-        std::error_code error;
-        return place.file.path() == path ||
-               std::filesystem::equivalent(place.file.path(), path, error);
-      };
+      auto is_it = [&](const Place& place) { return is_image_at(place.file, path); };
       if (std::ranges::any_of(places_, is_it)) continue;
       MarkFile file(kind, path);
       const bool locks_image = image_locks_ == ImageLocks::kOurs && file.is_locked_whole(vm_);
@@ -108,6 +122,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   const uint64_t digest = digest_of(state);
   is_source_ = false;
+  has_copy_ = true;
   for (Place& place : places_) {
     place.entry = OwnEntry(vm_, place.entry.locks_image());
     place.entry.set_digest(digest);
@@ -162,6 +177,11 @@ void Fence::let_go() {
   ScopedLock lock(mutex_);
   if (state_ == State::kTaken) state_ = State::kStopped;
   unlock_unheld();
+}
+
+bool Fence::is_taken() {
+  ScopedLock lock(mutex_);
+  return state_ == State::kTaken;
 }
 
 Result<> Fence::start() {
@@ -230,10 +250,12 @@ void Fence::reclaim_images(bool started) {
 
 void Fence::handle_plug() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kRunning) name_copy_where_missing();
+  if (has_copy_) name_copy_where_missing();
 }
 
 Result<> Fence::renew() {
+  // A directory that hangs does so here, where it holds up no other thread of a VM that runs.
+  if (!own_file_.empty()) std::ignore = MarkFile(Kind::kOwnFile, own_file_).probe();
   ScopedLock lock(mutex_);
   if (state_ != State::kRunning) return {};
   Result<> is_fresh;
@@ -294,8 +316,8 @@ Result<> Fence::look_at(Place& place) const {
 }
 
 Result<> Fence::look_below(Place& place) const {
-  const Mark mark = PF_TRY(place.file.look(vm_)).mark.only_copies();
-  if (!place.first_seen) place.first_seen = mark;
+  const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+  if (!place.first_seen) place.first_seen = mark.only_copies();
   return learn(place, mark);
 }
 
@@ -333,10 +355,12 @@ Result<> Fence::note_pause_at(Place& place) const {
 }
 
 Result<> Fence::note_run_at(Place& place) const {
-  PF_TRY(update(place, Purpose::kRun, [&](Mark& mark) { place.entry.note_run(mark); }));
-  if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage)
+  Result<> noted = update(place, Purpose::kRun, [&](Mark& mark) { place.entry.note_run(mark); });
+  // Locks that appear later are another QEMU's.
+  if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage &&
+      place.file.is_open() && !place.is_left_unguarded)
     place.is_left_unguarded = !place.file.is_guarded_by_qemu();
-  return {};
+  return noted;
 }
 
 Result<> Fence::lock(Place& place) const {
@@ -351,7 +375,8 @@ Result<> Fence::lock(Place& place) const {
 
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
-  if (place.first_seen ? mark.has_gained(vm_, *place.first_seen) : place.entry.follow(mark)) {
+  if (place.entry.follow(mark) ||
+      (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {
     place.stale_on = place.file.file_system();
   } else if (place.stale_on && mark.latest(vm_) == nullptr && !mark.is_full() &&
              place.stale_on == place.file.file_system()) {
@@ -390,13 +415,16 @@ Result<> Fence::note_run() {
   if (state_ != State::kTaken) return {};
   PF_TRY(at_each_place([this](Place& place) { return note_run_at(place); }));
   state_ = State::kRunning;
+  has_copy_ = true;
   return {};
 }
 
 // The copy is here already, so nothing can be refused.
 void Fence::name_copy_where_missing() {
+  has_copy_ = true;
   for (Place& place : places_) {
     if (place.names_copy || place.file.kind() == Kind::kBackingImage) continue;
+    if (place.entry.has_digest() && state_ != State::kRunning) continue;  // Its run will note that.
     Result<> noted = state_ == State::kRunning ? note_run_at(place) : note_pause_at(place);
     if (!noted) place.note(noted);
   }

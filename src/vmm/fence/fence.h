@@ -60,6 +60,7 @@ class Fence {
   // mark calls fresh waits for the lock, whose holder has not run the VM and may only be slow.
   Result<> take();
   void let_go();
+  bool is_taken();
   // This copy will never start. It does not wait, and ends the waits of take() and handle_start().
   void give_up() { is_given_up_ = true; }
   // take(), without that wait, and then makes every other copy stale. Call it no sooner than it
@@ -76,7 +77,7 @@ class Fence {
   // run meanwhile, after which take() refuses this copy.
   bool lend_images();
   void reclaim_images(bool started);
-  // Call it after set_disks() has added one. A VM that stands still marks that as it starts.
+  // Call it after set_disks() has added one. A VM that stands still gets only its entry there.
   void handle_plug();
 
   // Storage may drop a lock without a word, so call this at that interval. While the VM runs, it
@@ -89,7 +90,7 @@ class Fence {
   struct Place {
     MarkFile file;
     OwnEntry entry;
-    std::optional<Mark> first_seen;  // Of a backing image, which names no copy.
+    std::optional<Mark> first_seen;  // Of a backing image, which need not name the copy.
     bool names_copy = false;
     bool owes_flush = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
@@ -131,12 +132,14 @@ class Fence {
   const std::string name_;
   const uint32_t vm_;
   const ImageLocks image_locks_;
+  const std::string own_file_;  // In the directory, if there is one.
   Synchronized<std::string> why_none_;
   std::atomic<bool> is_given_up_ = false;
 
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
+  bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
   bool lends_images_ PF_GUARDED_BY(mutex_) = false;
 };

@@ -75,6 +75,13 @@ bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
   return serial_of(*entry) == 0 || serial_of(*entry) > earlier.last_serial();
 }
 
+bool Mark::shows_run_since(uint32_t vm, const Mark& earlier) const {
+  const Entry* then = earlier.latest(vm);
+  const Entry* now = then != nullptr ? find(vm, then->copy) : nullptr;
+  return (now != nullptr && now->is_stale > then->is_stale) ||
+         only_copies().has_gained(vm, earlier);
+}
+
 Mark Mark::only_copies() const {
   Mark copies;
   std::ranges::copy_if(entries_, copies.entries_.begin(),

@@ -50,6 +50,9 @@ class Mark {
   // Whether the VM's latest entry was added after `earlier` was read.
   bool has_gained(uint32_t vm, const Mark& earlier) const;
 
+  // The same for a copy's entry, or the latest of those has become stale: a run under 17adea34 adds
+  // none.
+  bool shows_run_since(uint32_t vm, const Mark& earlier) const;
   // What is left without the entries that tell of no run or pause.
   Mark only_copies() const;
 

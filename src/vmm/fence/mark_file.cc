@@ -18,7 +18,9 @@ namespace {
 // Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
 constexpr off_t kFirstLockedByte = off_t{1} << 62;
 constexpr off_t kTurnsByte = kFirstLockedByte - 2;
-// QEMU's file-posix.c locks this byte while it shares writing with nobody.
+// QEMU's file-posix.c locks these bytes while it writes, and while it shares that with nobody. A
+// backup that only reads locks the second too.
+constexpr off_t kQemusWriteByte = 101;
 constexpr off_t kQemusUnsharedWriteByte = 201;
 constexpr Duration kPatienceForTurn = 10s;
 // A VMM that does not go on to run the VM holds the lock for a few round trips.
@@ -89,8 +91,12 @@ Result<MarkFile> MarkFile::open() const {
 
 Result<> MarkFile::probe() const {
   const MarkFile unlocked = PF_TRY(open());
-  PF_TRY(unlocked.read());
-  return unlocked.check_is_sound();
+  const Mark mark = PF_TRY(unlocked.read());
+  PF_TRY(unlocked.check_is_sound());
+  if (kind_ != Kind::kImage || mark != Mark()) return {};
+  const int made =
+      ::fsetxattr(unlocked.file_.get(), kAttribute, mark.bytes().data(), sizeof mark, XATTR_CREATE);
+  return made == 0 || errno == EEXIST ? Result<>() : fail_at("writing the mark of");
 }
 
 int64_t MarkFile::file_system() const {
@@ -144,8 +150,13 @@ Result<> MarkFile::lock(uint32_t vm, bool beside_a_reader) {
 // The file may have been removed or replaced. To ask for a lock that one has does no harm.
 bool MarkFile::keeps_lock(uint32_t vm) {
   if (struct stat about{}; ::fstat(file_.get(), &about) != 0 || about.st_nlink == 0) return false;
-  is_doubted_ = is_doubted_ &&
-                ((lock_type_ && !set_lock(file_, *lock_type_, kFirstLockedByte + vm)) || !read());
+  if (is_doubted_ && lock_type_) {
+    locking_ =
+        set_lock(file_, *lock_type_, kFirstLockedByte + vm) ? Result<>() : fail_at("locking");
+    // A service of locks that is away may still have ours.
+    if (!locking_ && locking_.error().kind != Error::Kind::kNotFound) return false;
+  }
+  is_doubted_ = is_doubted_ && !read();
   return !is_doubted_;
 }
 
@@ -156,7 +167,8 @@ Result<> MarkFile::take_lock(uint32_t vm, bool beside_a_reader) {
        !set_lock(file_, type, kFirstLockedByte + vm);) {
     if (!is_conflict(errno)) {
       locking_ = fail_at("locking");
-      return locking_.error().kind == Error::Kind::kFailed ? locking_ : Result<>();
+      if (locking_.error().kind == Error::Kind::kFailed) return locking_;
+      break;
     }
     const Holder holder = find_holder(vm);
     if (holder == Holder::kThisVmm) return {};
@@ -238,7 +250,7 @@ Result<> MarkFile::check_is_sound() const {
 }
 
 bool MarkFile::is_guarded_by_qemu() const {
-  return find_lock(file_, kQemusUnsharedWriteByte).has_value();
+  return find_lock(file_, kQemusWriteByte) && find_lock(file_, kQemusUnsharedWriteByte);
 }
 
 }  // namespace pageferry::fence

@@ -22,7 +22,8 @@ class MarkFile {
   Kind kind() const { return kind_; }
   const std::string& path() const { return path_; }
 
-  // Whether it looks as if it could keep a mark.
+  // Whether it looks as if it could keep a mark. An image without one is given an empty one, since
+  // that needs room.
   Result<> probe() const;
 
   // The type of its file system, or 0. An unmounted directory has that of its mount point.
@@ -76,7 +77,7 @@ class MarkFile {
   Kind kind_;
   std::string path_;
   Fd file_;
-  std::optional<int> lock_type_;
+  std::optional<int> lock_type_;  // That it has, or lacks only for the reason below.
   Result<> locking_;
   bool is_doubted_ = false;
 };

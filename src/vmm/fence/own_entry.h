@@ -18,6 +18,7 @@ class OwnEntry {
 
   // The copy is that saved state, which other VMMs may hold too.
   void set_digest(uint64_t digest) { copy_.digest = digest; }
+  bool has_digest() const { return copy_.digest != 0; }
 
   // Call it with every mark that is read or written. Returns whether that shows a later run: it
   // says so, or later entries have pushed this one out. So a mark that is old, missing or was

@@ -35,15 +35,20 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
   gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
   gate.commands().on_plug([this] {
     MemoryPatience patience;
-    use_disks(list_disks());
-    handle_plug();
+    follow_disks();
     if (is_of_a_boot_ && !has_run_) std::ignore = note_tables();  // A plug cannot be refused.
-    keep_renewing();
   });
   using Handler = void(void* context, bool running, int state);
   auto* add_handler =
       exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio");
-  if (add_handler == nullptr) return;  // The gate refuses such a QEMU.
+  auto* add_notifier = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
+  if (add_handler == nullptr || add_notifier == nullptr) return;  // The gate refuses such a QEMU.
+  machine_built_.notify = [](Notifier* notifier, void*) {
+    MemoryPatience patience;
+    static_cast<RunFence*>(notifier->context)->handle_machine_built();
+    return 0;
+  };
+  add_notifier(&machine_built_);
   // This comes ahead of the gate's, where the ledger notes the run. The storage may hang, and a
   // QEMU that is killed for that has to count as one that never ran.
   add_handler(
@@ -57,19 +62,12 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
 
 Result<> RunFence::take_for_opening_disks() {
   is_of_a_boot_ = true;
-  auto* add_notifier = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
-  if (add_notifier == nullptr) return {};  // The gate refuses such a QEMU.
-  machine_built_.fence = this;
-  machine_built_.notify = [](Notifier* notifier, void*) {
-    MemoryPatience patience;
-    static_cast<MachineBuilt*>(notifier)->fence->handle_machine_built();
-    return 0;
-  };
-  add_notifier(&machine_built_);
   return catching([this] { return take(); });
 }
 
 void RunFence::handle_machine_built() {
+  streams_.install();
+  if (!is_of_a_boot_) return;
   if (Result<> noted = catching([this] { return note_tables(); }); !noted) {
     say(noted.error().message);
     ::_exit(kExitRefused);  // There is no VM yet, and to close the disks would be to write them.
@@ -92,7 +90,6 @@ void RunFence::find_disks() {
     disks = list_disks();
   }
   use_disks(disks);
-  knows_disks_ = true;
 }
 
 Result<> RunFence::take_for_resume() {
@@ -103,16 +100,24 @@ Result<> RunFence::take_for_resume() {
 
 // `cont` takes the disks, and may write to them, before pass() is reached.
 Result<> RunFence::admit_cont() {
-  if (has_refused_resume_) PF_TRY(try_with_present_disks(&Fence::check));
+  if (has_refused_resume_) PF_TRY(check());
   gate_.await("start");
-  return try_with_present_disks(&Fence::check);
+  follow_disks();
+  return check();
 }
 
-// Nothing tells of an image that a mirror or an unplug has left behind, and others may use.
-Result<> RunFence::try_with_present_disks(Result<> (Fence::*step)()) {
-  if ((this->*step)()) return {};
+// The stream does not say which copy it holds, so the QEMU that loads it would pass for fresh.
+Result<> RunFence::admit_stream() {
+  follow_disks();
+  return check_not_stale();
+}
+
+// Nothing tells of an image that a mirror has brought, or left behind for others to use.
+void RunFence::follow_disks() {
+  if (is_taken()) return;  // By a move, which has just done this.
   use_disks(list_disks());
-  return (this->*step)();
+  handle_plug();
+  keep_renewing();
 }
 
 // QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
@@ -120,9 +125,9 @@ Result<> RunFence::try_with_present_disks(Result<> (Fence::*step)()) {
 void RunFence::pass() {
   gate_.await("start");
   has_run_ = true;
-  if (!knows_disks_.exchange(true)) use_disks(list_disks());
+  follow_disks();
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
-    Result<> started = try_with_present_disks(&Fence::start);
+    Result<> started = start();
     if (started) return keep_renewing();
     if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
   }

@@ -4,6 +4,7 @@
 
 #include "vmm/fence/fence.h"
 #include "vmm/qemu/gate.h"
+#include "vmm/qemu/stream_check.h"
 
 namespace pageferry::qemu {
 
@@ -37,8 +38,9 @@ class RunFence final : public fence::Fence {
   void handle_machine_built();
   Result<> note_tables();
   Result<> admit_cont();
+  Result<> admit_stream();
   void pass();
-  Result<> try_with_present_disks(Result<> (Fence::*step)());
+  void follow_disks();
 
   struct Files {
     std::vector<std::string> written, backing;
@@ -60,16 +62,13 @@ class RunFence final : public fence::Fence {
   void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
   void (*ask_to_stop_)(int state) = link_("qemu_system_vmstop_request");
 
-  struct MachineBuilt : Notifier {
-    RunFence* fence = nullptr;
-  } machine_built_;
-
   Gate& gate_;
   const Exports qemu_;
+  Notifier machine_built_{.context = this};
+  StreamCheck streams_{gate_, [this] { return admit_stream(); }};
   bool is_of_a_boot_ = false;
   bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
   bool has_run_ = false;
-  std::atomic<bool> knows_disks_ = false;
   std::atomic<bool> has_refused_resume_ = false;
 };
 

@@ -1,0 +1,150 @@
+"""The fence of a QEMU whose images change, or that writes its own stream."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+import test_qemu_fence_stops
+from counting import Counting
+from qemu.versions import QEMU
+from released import taken_from
+from rig import RigError, wait_until
+from test_fence import end, on_storage, why_no_fence
+from test_fence_waiting_boots import unlocked
+from test_fence_waits import await_hang
+from test_qemu_fence import boot_and_shut_down, move_on
+from test_qemu_fence_boots import create
+from test_qemu_fence_stops import assert_is_stale, stopped
+
+pytestmark = pytest.mark.heavy
+directory = test_qemu_fence_stops.directory
+
+
+@pytest.fixture
+def image(rig):
+    return create(rig.directory / "disk.qcow2")
+
+
+def drive(image):
+    return "-drive", f"file={image},if=virtio"
+
+
+def snapshot(vm, new):
+    vm.monitor.execute("blockdev-snapshot-sync", {"device": "virtio0", "snapshot-file": str(new)})
+
+
+def pivot(vm, new):
+    vm.monitor.execute("drive-mirror", {"device": "virtio0", "target": str(new), "sync": "full"})
+    complete_job(vm)
+
+
+def complete_job(vm):
+    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
+    vm.monitor.execute("block-job-complete", {"device": "virtio0"})
+    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
+
+
+def await_stream(vm, *states):
+    def state():
+        return (now := vm.monitor.execute("query-migrate")["status"]) in states and now
+
+    return wait_until(state, "QEMU's migration")
+
+
+def assert_boot_is_refused(rig, host, *options):
+    with pytest.raises(AssertionError):
+        Counting(rig, host, QEMU, *options)
+    assert "would run twice" in (rig.directory / f"qemu-on-{host.name}.log").read_text()
+
+
+def test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale(rig, a, qemu, directory):
+    vm, nowhere = stopped(rig, a, qemu), {"uri": "exec:cat >/dev/null"}
+    pause = {"capability": "pause-before-switchover", "state": True}
+    vm.monitor.execute("migrate-set-capabilities", {"capabilities": [pause]})
+    vm.monitor.execute("migrate", nowhere)
+    await_stream(vm, "pre-switchover")
+    boot_and_shut_down(rig, qemu, [])
+    vm.monitor.execute("migrate-continue", {"state": "pre-switchover"})
+    assert await_stream(vm, "completed", "cancelled") == "cancelled"
+    assert_is_stale(vm)
+    with pytest.raises(RigError, match="this copy is stale"):
+        vm.monitor.execute("migrate", nowhere)
+    (directory / "db1").unlink()
+    vm.monitor.execute("cont")
+    vm.monitor.execute("migrate", nowhere)
+
+
+@pytest.mark.parametrize("change", [snapshot, pivot])
+def test_a_saved_guest_is_stale_after_a_boot_on_its_new_image(rig, a, image, change):
+    (vm := Counting(rig, a, QEMU, *drive(image))).await_counting()
+    change(vm, new := rig.directory / "new.qcow2")
+    vm.monitor.execute("migrate", {"uri": "exec:cat >/dev/null"})
+    wait_until(lambda: vm.status() == "postmigrate", "QEMU to let go of its locks")
+    boot_and_shut_down(rig, QEMU, drive(new))
+    assert_is_stale(vm)
+
+
+def put_on_top(vm, base, top):
+    """A snapshot that QEMU does not lock."""
+    subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fqcow2", "-b", base, top], check=True)
+    file = {"driver": "file", "filename": str(top), "locking": "off"}
+    node = {"driver": "qcow2", "node-name": "top", "file": file, "backing": None}
+    vm.monitor.execute("blockdev-add", node)
+    vm.monitor.execute("blockdev-snapshot", {"node": "virtio0", "overlay": "top"})
+
+
+@pytest.mark.parametrize("boot", ["before", "after"])
+def test_a_stopped_guests_snapshot_hides_no_boot(rig, a, image, boot):
+    vm, top = stopped(rig, a, QEMU, *unlocked(image)), rig.directory / "top.qcow2"
+    if boot == "before":
+        boot_and_shut_down(rig, QEMU, unlocked(image))
+    put_on_top(vm, image, top)
+    if boot == "after":
+        boot_and_shut_down(rig, QEMU, unlocked(top))
+    assert_is_stale(vm)
+
+
+def test_a_boot_below_it_counts_with_the_released_adapter(rig, a, image, programs):
+    with taken_from(rig, programs["released"]):
+        old = rig.host("old")
+    put_on_top(vm := stopped(rig, a, QEMU, *unlocked(image)), image, rig.directory / "top.qcow2")
+    end(stopped(rig, old, QEMU, *unlocked(image)))
+    assert_is_stale(vm)
+
+
+def test_snapshots_and_commits_need_no_word(rig, a, b, image):
+    vm = stopped(rig, a, QEMU, *drive(image))
+    for name, command in ("first", "cont"), ("second", "stop"):
+        snapshot(vm, rig.directory / name)
+        vm.monitor.execute(command)
+        vm.monitor.execute("block-commit", {"device": "virtio0"})
+        complete_job(vm)
+    vm.monitor.execute("cont")
+    move_on(rig, a, b, QEMU, drive(image)).await_counting()
+
+
+def test_a_backups_locks_do_not_pass_for_qemus_own(rig, a, b, image):
+    Counting(rig, a, QEMU, *unlocked(image)).await_counting()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(["qemu-io", "-r", image], **pipes) as backup:
+        assert backup.stdout.read(8) == b"qemu-io>"
+        move_on(rig, a, b, QEMU, unlocked(image)).await_counting()
+    assert_boot_is_refused(rig, rig.host("c"), *unlocked(image))
+
+
+def test_an_image_without_room_for_a_mark_is_listed_so_and_locked(rig, a, b, image):
+    on_storage(rig, image, a, "full").touch()
+    Counting(rig, a, QEMU, *unlocked(image)).await_counting()
+    assert os.strerror(errno.ENOSPC) in why_no_fence(a, "db1")
+    assert_boot_is_refused(rig, b, *unlocked(image))
+
+
+def test_a_plug_does_not_wait_for_a_directory_that_hangs(rig, a, directory, image):
+    switch = on_storage(rig, directory, a, "hanging")
+    (vm := Counting(rig, a, QEMU)).await_counting()
+    switch.touch()
+    await_hang(switch)
+    vm.human(f"drive_add 0 file={image},if=none,id=d")
+    assert vm.human("device_add virtio-blk-pci,drive=d") == ""
+    vm.await_counting()
