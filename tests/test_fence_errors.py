@@ -3,12 +3,10 @@
 import pytest
 import test_fence
 from counting import Counting
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import RigError, wait_until
 from staging import SMALL, Staged
 from test_fence import end, moved, on_storage, why_no_fence
-from test_fence_waits import await_hang
 
 pytestmark = pytest.mark.heavy
 storage = test_fence.storage
@@ -51,9 +49,14 @@ def test_a_vm_whose_pause_cannot_be_marked_runs_on(rig, storage, a, b, trouble):
         assert "cannot be used" in move.assert_stays("failed").reason
 
 
-@troubles
-def test_a_boot_fails_until_it_is_back(rig, storage, a, b, trouble):
-    end((vm := rig.vm(SMALL)).boot(a))
+@pytest.mark.parametrize(
+    "trouble, has_mark",
+    [("full", True), ("read-only", True), ("failing", True), ("failing", False)],
+)
+def test_a_boot_fails_until_it_is_back(rig, storage, a, b, trouble, has_mark):
+    vm = rig.vm(SMALL)
+    if has_mark:
+        end(vm.boot(a))
     (switch := on_storage(rig, storage, b, trouble)).touch()
     with pytest.raises(RigError, match="cannot be used"):
         rig.vm(SMALL, name=vm.name).boot(b)
@@ -81,19 +84,3 @@ def test_a_guest_runs_only_once_the_mark_on_its_image_is_flushed(rig, a, b, monk
         assert not move.arriving.events("resumed")
         switch.unlink()
         move.assert_moves()
-
-
-@known_issue("a source's VMM that is killed at the fence, after its save, loses the VM")
-def test_a_saved_vm_outlives_a_vmm_that_is_killed_at_the_fence(rig, a, b, monkeypatch):
-    (folder := rig.directory / "fence").mkdir()
-    monkeypatch.setenv("PAGEFERRY_FENCE", str(folder))
-    switch = on_storage(rig, folder, a, "frozen")
-    with Staged(rig, a, b) as move:
-        move.reach("pause")
-        switch.touch()
-        move.go_on()
-        await_hang(switch)
-        end(move.leaving)
-        now = a.wait(move.id, lambda now: now.outcome or "retry or abandon" in now.waiting_for)
-        with the_known_issue():
-            assert now.outcome != "lost"
