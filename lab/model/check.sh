@@ -8,7 +8,7 @@ SCRATCH=$(mktemp -d)
 readonly HERE SCRATCH
 trap 'rm -rf "$SCRATCH"' EXIT
 
-declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN" [fence]="SOUND FAILING")
+declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN FENCED" [fence]="SOUND FAILING")
 (($#)) || set -- handover fence
 
 bugs_in() { grep -ow 'BUG_[A-Z_]\+' "$HERE/$1.pml" | sort -u; }

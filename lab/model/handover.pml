@@ -83,7 +83,15 @@ bool cancel_was_confirmed;
 #else
 #define is_managed false
 #endif
-#define has_two_attempts (!is_managed || is_pared)
+/* With -DFENCED no copy begins to run once another has, and an operator says take-back at any time. */
+#if defined(FENCED) || defined(BUG_TAKE_BACK_ENDS_FIRST) || defined(BUG_TAKE_BACK_FORGETS_A_RUN)
+#undef FENCED
+#define FENCED
+#define is_fenced true
+#else
+#define is_fenced false
+#endif
+#define has_two_attempts (!is_fenced && (!is_managed || is_pared))
 bool s_offered, s_claimed;
 byte s_note; /* The note of the offer, which outlives both the agent and the VMM. It names an attempt. */
 byte s_note_told;
@@ -156,7 +164,20 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #define s_stops_trying false
 #endif
 #define s_wants_resume (s_held && (stays_at_source(s_stage) || s_is_returning) && s_vmm && !s_running && \
-                        !s_left_paused)
+                        !s_left_paused && !(is_fenced && ran_at_destination))
+
+/* A take-back ends the migration only once the resume has begun. No lane is up until it has ended or is called off. */
+#define s_is_taking_back (is_fenced && s_is_returning)
+#ifdef BUG_TAKE_BACK_ENDS_FIRST
+#define s_take_back() s_advance(STAYED)
+#else
+#define s_take_back() s_given_back = true
+#endif
+#ifdef BUG_TAKE_BACK_FORGETS_A_RUN
+#define s_may_call_take_back_off (s_held && s_is_taking_back)
+#else
+#define s_may_call_take_back_off (s_held && s_is_taking_back && !s_resumed)
+#endif
 
 #ifdef BUG_ANY_ATTEMPT_COUNTS
 #define is_ours(b) true
@@ -200,7 +221,7 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #ifdef BUG_MANAGED_NOTE_OUTLIVES_RESUME
 #define s_before_resume() s_resumed = is_managed
 #else
-#define s_before_resume() s_resumed = is_managed; s_note = 0
+#define s_before_resume() s_resumed = is_managed || is_fenced; s_note = 0
 #endif
 
 #ifdef BUG_STATE_NOT_SAVED_AGAIN
@@ -245,7 +266,7 @@ bool s_given_back, d_given_back; /* In the ledgers. s_resumed is the library's n
 #endif
 #define s_may_be_retried (s_held && s_is_between_attempts && !s_drops_note && !s_has_word && not_started_elsewhere)
 /* That comes with the same word, in two steps, between which the agent may die. */
-#define s_may_be_rerouted (!is_managed && s_may_be_retried && attempts == 1 && !s_rerouted)
+#define s_may_be_rerouted (!is_fenced && !is_managed && s_may_be_retried && attempts == 1 && !s_rerouted)
 #ifdef BUG_ROUTE_CHANGES_BEFORE_ITS_KEEPER
 #define s_has_new_keeper true
 #else
@@ -286,7 +307,7 @@ inline follow_peer(b, stage) {
 }
 
 #define s_hears(b, stage) \
-  :: d_step { s_held && !is_alone && said(d_said[b], stage) && is_ours(b) && s_calls(b) && \
+  :: d_step { s_held && !is_alone && !s_is_taking_back && said(d_said[b], stage) && is_ours(b) && s_calls(b) && \
               !(s_is_between_attempts && stage > COMPLETED) && !s_waits_for_operator && \
               stage > s_peer_stage && !has_ended(s_peer_stage) -> follow_peer(b, stage) }
 
@@ -340,10 +361,13 @@ end:
   :: d_step { s_held && s_vmm && wants_at_source && s_may_keep -> s_advance(STAYED) }
   :: d_step { s_held && !is_alone && s_stage == HANDED_OVER && said(d_said[s_attempt], GIVEN_BACK) &&
               s_peer_stage < HANDED_OVER && s_vmm && !s_given_back -> s_given_back = true }
-  :: d_step { s_held && s_has_begun_to_return -> s_advance(STAYED) }
   :: d_step { s_held && s_stage == HANDED_OVER && !s_vmm && !s_has_begun_to_return &&
               !said(s_said, ONLY_COPY) -> say(s_said, ONLY_COPY) }
 #endif
+#ifdef FENCED
+  :: d_step { s_may_call_take_back_off && (ran_at_destination || !s_vmm) -> s_given_back = false }
+#endif
+  :: d_step { s_held && s_has_begun_to_return -> s_advance(STAYED) }
   :: d_step { s_wants_resume -> assert(!ran_at_destination); s_before_resume(); s_running = true;
               s_ran_again = !is_managed }
   :: d_step { s_held && !s_vmm && !s_vmm_gone && s_may_hear_of_death ->
@@ -458,9 +482,9 @@ end:
   :: d_step { d_held[b] && d_stage[b] == COPYING && d_vmm[b] && d_hears(b, PAUSED) ->
               d_advance(b, PAUSED) }
   :: d_step { d_held[b] && d_stage[b] == PAUSED && d_may_take(b) && d_vmm_lives(b) ->
-              assert(d_vmm[b] && !s_resumed); d_stage[b] = HANDED_OVER;
+              assert(d_vmm[b] && (is_fenced || !s_resumed)); d_stage[b] = HANDED_OVER;
               say(d_said[b], (d_hides_ownership(b) -> PAUSED : HANDED_OVER)) }
-  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] ->
+  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_vmm[b] && !d_running[b] && !(is_fenced && s_resumed) ->
               assert(!cancel_was_confirmed && !ran_at_destination && !booted_afresh);
               d_running[b] = true; ran_at_destination = true }
   :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && d_running[b] -> d_stage[b] = COMPLETED }
@@ -473,6 +497,9 @@ end:
               !said(d_said[b], CLAIMED) -> say(d_said[b], CLAIMED) }
   :: d_step { d_held[b] && d_stage[b] == PAUSED && d_given_back && !said(d_said[b], GIVEN_BACK) ->
               say(d_said[b], GIVEN_BACK) }
+#endif
+#ifdef FENCED
+  :: d_step { d_held[b] && d_stage[b] == HANDED_OVER && !d_may_have_run && d_hears(b, STAYED) -> d_stage[b] = STAYED }
 #endif
   d_follows(b, STAYED)
   d_follows(b, LOST)
@@ -538,6 +565,10 @@ progress:
   :: d_step { s_held && s_stage == HANDED_OVER && !s_may_have_returned -> s_advance(LOST); abandoned = true }
   :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm &&
               destination_is_off -> s_advance(STAYED) }
+#ifdef FENCED
+  :: d_step { s_held && s_stage == HANDED_OVER && s_peer_stage < HANDED_OVER && s_vmm -> s_take_back() }
+  :: d_step { s_may_call_take_back_off -> s_given_back = false } /* Its resume has failed. */
+#endif
   :: d_step { s_vmm -> s_vmm = false; s_running = false }
   :: d_step { s_kept && !s_held -> s_kept = false }
   :: d_step { s_held && s_could_begin_again && s_attempt != 0 && s_peer_stage < HANDED_OVER &&
@@ -580,7 +611,11 @@ progress:
   assert((is_alone -> s_running : runners == 1))
 }
 
+/* A source never cuts off a VM that runs elsewhere, and never serves the memory of one that runs here. */
+#define is_served_wrongly (is_fenced && ((stays_at_source(s_stage) && s_vmm && ran_at_destination) || \
+                                         (s_stage == HANDED_OVER && !s_is_taking_back && s_running)))
+
 active proctype watch() {
 end:
-  atomic { runners > 1 -> assert(runners <= 1) }
+  atomic { runners > 1 || is_served_wrongly -> assert(runners <= 1 && !is_served_wrongly) }
 }

@@ -39,10 +39,9 @@ void Guest::punch_holes() {
 void Guest::run_on(Vmm& vmm) {
   if (runner_ == &vmm) return;
   bool at_source = vmm.role() == Role::kSource;
-  world_.timeline.require(
-      runner_ == nullptr && !has_moved_ && !was_booted_ && (at_source || !has_stayed_),
-      "one runner", "VM {} is resumed at the {}, but has run elsewhere", number_,
-      name_of(vmm.role()));
+  world_.timeline.require(runner_ == nullptr && !is_stale_at(vmm.role()), "one runner",
+                          "VM {} is resumed at the {}, but has run elsewhere", number_,
+                          name_of(vmm.role()));
   has_moved_ = !at_source;
   has_stayed_ = at_source && run_ > 0;
   runner_ = &vmm;

@@ -46,6 +46,9 @@ class Guest {
   void boot_afresh() { was_booted_ = true; }
   bool was_booted() const { return was_booted_; }
 
+  bool is_stale_at(Role side) const {
+    return has_moved_ || was_booted_ || (side == Role::kDestination && has_stayed_);
+  }
   void run_on(Vmm& vmm);
   void stop_on(const Vmm& vmm);
 

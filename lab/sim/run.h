@@ -48,6 +48,7 @@ class Run {
     std::array<bool, 2> agent_killed{};
     bool disk_harmed = false;
     bool has_left_attempt = false;
+    bool was_taken_back = false;  // The order was accepted.
     bool was_given_up = false;    // By the operator who is called at the end.
     bool has_been_owned = false;  // By a destination, after which a take-back may be refused.
     bool has_missed_cap = false;  // As the source has said.
@@ -76,6 +77,7 @@ class Run {
   std::string abandon(size_t vm, Role side);
   bool take_over(size_t vm);
   bool take_back(size_t vm);
+  bool order_take_back(size_t vm);
   bool retry(size_t vm);
   bool reroute(size_t vm);
   void boot(size_t vm, Role side);

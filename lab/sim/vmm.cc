@@ -186,6 +186,7 @@ Result<> Vmm::run_guest() {
   if (guest_.runner() == this || ending_ == PAGEFERRY_DISCARDED) return {};
   world_.timeline.require(role_ == Role::kSource || (loaded_ && *loaded_), "one runner",
                           "the destination resumes a VM that it has not loaded");
+  if (world_.plan.has_fence && guest_.is_stale_at(role_)) return fail("it would run twice");
   saved_.reset();
   ledger_->resume_note() = ResumeNote::kBegun;
   Result<> resumed = unless_failing();

@@ -114,6 +114,9 @@ struct Marks {
   uint8_t retired_2 = 0;
   Remark remark = Remark::kNone;  // On its ending. Only through the Ledger's methods.
   Duration guess_less_clock{};    // The time left that was last shown, less the time then.
+  // An operator has had the source's VMM told to resume the VM that this attempt was handed. Until
+  // that has answered, the ledger is_given_back().
+  uint8_t was_asked_back = 0;
 };
 
 // A source's `handed_over` may be of an attempt that it has left.

@@ -22,7 +22,8 @@ namespace pageferry {
 //
 // A destination may give such a VM back, and then keeps its copy. So the source stays in its stage
 // until its VMM has answered the resume. If that VMM goes without having run the VM, the
-// destination is asked to keep it after all.
+// destination is asked to keep it after all. A take-back waits for that answer in the same way,
+// since the operator may be wrong, and the destination then needs the rest of the memory.
 //
 // A source whose VMM has gone cannot take a VM back. Where it otherwise would, or has
 // meant to, it keeps the memory
@@ -172,8 +173,10 @@ class SourceHandover {
   Result<> abandon(Instant silent_since, Instant now);
   // Runs the VM here again after the handover, on the operator's word that the destination is
   // powered off and never ran it. `silent_since` is when the last lane went down, or kNever if one
-  // is up. Without a VMM, it only leaves that attempt.
+  // is up. Without a VMM, it only leaves that attempt. If the VMM will not begin to resume the VM,
+  // as when its fence refuses, the migration goes on.
   Result<> take_back(Instant silent_since, Instant now);
+  const std::optional<wire::Reason>& take_back_failure() const { return take_back_failure_; }
   // The operator's word that the VM has not been started elsewhere. It is good for one attempt, and
   // lapses with this agent, or if the destination is silent for too long before that is chosen.
   Result<> retry(Instant now);
@@ -208,6 +211,13 @@ class SourceHandover {
   void make_way();
   void give_copy_up(std::string_view why, Instant now);
   bool is_returning() const { return stage() == Stage::kHandedOver && ledger_.is_given_back(); }
+  bool was_asked_back() const {
+    return stage() == Stage::kHandedOver && ledger_.marks().was_asked_back != 0;
+  }
+  bool is_taking_back() const { return was_asked_back() && is_returning(); }
+  bool has_never_resumed() const { return ledger_.resume_note().load() == ResumeNote::kNotBegun; }
+  void call_take_back_off(std::string_view why);
+  void end_if_run_after_refusal(Instant now);
   bool may_have_returned();
   void finish_return(Instant now);
   bool has_to_resume() const;
@@ -253,6 +263,7 @@ class SourceHandover {
 
   Stage peer_stage_ = Stage::kPreparing;
   bool is_taken_back_ = false;
+  std::optional<wire::Reason> take_back_failure_;
   bool peer_lacks_state_ = false;
   std::optional<wire::Reason> asked_to_keep_;
   Instant claim_lapses_;

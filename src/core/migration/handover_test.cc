@@ -257,6 +257,71 @@ TEST_F(TakeOver, SavesAVmThatTheSourceHasLost) {
   EXPECT_TRUE(run_until([&] { return destination_->stage() == kCompleted; }));
 }
 
+TEST_F(TakeOver, ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay) {
+  destination_ledger_.ledger.resume_note() = ResumeNote::kNotBegun;
+  run_until_all_is_there();
+  cut_off_for(1h);
+  ASSERT_TRUE(destination_->take_over(now_));
+  restart_destination();
+  receive(kUrgentLane,
+          wire::Status{.stage = kCancelled, .attempt = {7}, .would_begin_again = true});
+  destination_->handle_resumed(fail("it would run twice"), now_);
+  now_ = destination_->handle_time(now_);
+  destination_->handle_time(now_);
+  ASSERT_EQ(destination_->next_task(), Task::kResume);
+  receive(kUrgentLane, wire::Status{kCancelled, {7}});
+  EXPECT_EQ(destination_->stage(), kHandedOver);
+  destination_->handle_resumed(fail("it would run twice"), now_);
+  EXPECT_EQ(destination_->stage(), kCancelled);
+}
+
+class TakeBack : public Handover {
+ protected:
+  void SetUp() override {
+    source_ledger_.ledger.resume_note() = ResumeNote::kNotBegun;
+    run_to_handover();
+    for (LaneId lane : {kUrgentLane, kBulkLane}) source_->handle_lane_down(lane, {}, now_);
+    now_ += 1h;
+    ASSERT_TRUE(source_->take_back(now_));
+  }
+
+  void refuse_every_resume() {
+    for (; source_->next_task() == Task::kResume; source_->handle_time(now_ += 1s))
+      source_->handle_resumed(fail("it would run twice"), now_);
+  }
+};
+
+TEST_F(TakeBack, KeepsTheLanesDownUntilTheVmmHasRefused) {
+  restart_source();
+  EXPECT_FALSE(source_->handle_frame(kUrgentLane, wire::Status{kHandedOver, {7}}, now_));
+  EXPECT_FALSE(source_->abandon(now_ + 1h));
+  refuse_every_resume();
+  EXPECT_THAT(source_->summary(now_).waiting_for, HasSubstr("would run twice"));
+  restart_source();
+  expect_ending(kCompleted);
+}
+
+TEST_F(TakeBack, IsCalledOffIfTheVmmDiesFirst) {
+  source_->handle_vmm_gone(now_);
+  restart_destination();
+  expect_ending(kCompleted);
+}
+
+TEST_F(TakeBack, StandsOnceTheResumeHasBegunThoughThatFails) {
+  source_ledger_.ledger.resume_note() = ResumeNote::kBegun;
+  refuse_every_resume();
+  EXPECT_EQ(source_->stage(), kFailed);
+}
+
+TEST_F(TakeBack, StandsIfTheVmmsUserStartsTheVmAfterARefusal) {
+  refuse_every_resume();
+  Instant next_look = source_->handle_time(now_);
+  ASSERT_LT(next_look, now_ + 1s);
+  source_ledger_.ledger.resume_note() = ResumeNote::kBegun;
+  source_->handle_time(next_look);
+  EXPECT_EQ(source_->stage(), kFailed);
+}
+
 TEST_F(Handover, IsNotGivenUpWhileTheDestinationAnswersTheCallsOfAnotherVm) {
   TestLedger queued_ledger{{.id = {2}}, shapes_};
   TestLedger elsewhere_ledger{{.id = {3}, .peer = std::string_view("elsewhere")}, shapes_};
