@@ -317,6 +317,11 @@ int pageferry_state_append(pageferry_state* state, const void* data, size_t leng
 /* All that has been appended, which is what `load` will get. It lasts until the next append. */
 const void* pageferry_state_data(const pageferry_state* state, size_t* length);
 
+/* For a `save` that waits for a fence of the VMM's own. With 1: the state is complete. If the VMM
+ * dies before `save` has returned, the VM is then kept for an operator's `retry`, and is not lost.
+ * With 0: that state must never run after all. */
+void pageferry_state_keep(pageferry_state* state, int keeps);
+
 /* Returns 1 if the whole page at `address` is on this host and known to be good, and 0 if touching
  * it would wait for the source. It takes no lock and makes no system call, so any thread may ask
  * before any touch. */

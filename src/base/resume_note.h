@@ -26,6 +26,10 @@ inline constexpr uint64_t kRunNoteOffset = 4048;  // This must never change.
 // is one more than its size, and zero until all of it is there.
 inline constexpr uint64_t kStateNoteOffset = 4056;  // This must never change.
 
+// Until the fence's mark names that state, the word is here instead. No fence can call such a copy
+// stale, and an agent that does not know this finds no state.
+inline constexpr uint64_t kUnmarkedStateOffset = 4024;  // This must never change.
+
 // The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
 inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.
 

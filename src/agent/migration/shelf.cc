@@ -32,9 +32,13 @@ Result<> Shelf::keep(std::span<const std::byte> bytes) const {
 Result<std::optional<std::vector<std::byte>>> Shelf::kept() const {
   GuardedMapping head = PF_TRY(map(0));
   uint64_t word = size_word(head);
-  if (word == 0 || word - 1 > most_bytes_) return std::nullopt;
-  GuardedMapping room = PF_TRY(map(word - 1));
-  std::span bytes = room.bytes().subspan(sizeof(uint64_t), word - 1);
+  return word != 0 ? read(word - 1) : std::nullopt;
+}
+
+Result<std::optional<std::vector<std::byte>>> Shelf::read(uint64_t count) const {
+  if (count > most_bytes_) return std::nullopt;
+  GuardedMapping room = PF_TRY(map(count));
+  std::span bytes = room.bytes().subspan(sizeof(uint64_t), count);
   std::vector copy(bytes.begin(), bytes.end());
   if (!room.intact()) return std::nullopt;
   return copy;

@@ -18,6 +18,8 @@ class Shelf {
   Result<> keep(std::span<const std::byte> bytes) const;
   // It fails if that cannot be told now.
   Result<std::optional<std::vector<std::byte>>> kept() const;
+  // The same for bytes that the word does not count yet.
+  Result<std::optional<std::vector<std::byte>>> read(uint64_t count) const;
 
  private:
   Result<GuardedMapping> map(uint64_t bytes) const;

@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kShutDownOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kUnmarkedStateOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -137,6 +137,12 @@ bool Ledger::is_called_off() const {
 
 bool Ledger::is_shut_down() const {
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kShutDownOffset)) == 1;
+}
+
+std::optional<uint64_t> Ledger::unmarked_state_bytes() const {
+  uint64_t word =
+      std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kUnmarkedStateOffset));
+  return word != 0 ? std::optional(word - 1) : std::nullopt;
 }
 
 RunNote Ledger::run_note() const {

@@ -181,6 +181,8 @@ class Ledger : public BlockLedger {
   RunNote run_note() const;
   bool is_called_off() const;  // By the VM's manager, as a source's VMM has noted.
   bool is_shut_down() const;   // Likewise.
+  // The size of a state that a source's VMM has left here, and that its fence has yet to mark.
+  std::optional<uint64_t> unmarked_state_bytes() const;
 
  private:
   struct Header;

@@ -152,7 +152,8 @@ class SourceHandover {
   }
   // The size of the state that an earlier agent has kept, if this one is waiting for the VMM's.
   std::optional<uint64_t> state_to_fall_back_on() const {
-    return next_task() == Task::kPause ? kept_state_bytes_ : std::nullopt;
+    bool is_wanted = next_task() == Task::kPause && !has_only_unmarked_state();
+    return is_wanted ? kept_state_bytes_ : std::nullopt;
   }
   // The size of the VM's state, once this agent has it.
   std::optional<uint64_t> state_bytes() const { return state_bytes_; }
@@ -202,6 +203,10 @@ class SourceHandover {
   Result<> check_peer_is_gone(Instant silent_since, Instant now) const;
   bool could_begin_again() const;
   bool has_all_of_the_vm() const;
+  // A boot elsewhere would not make this copy stale, so it goes on only on an operator's word.
+  bool has_only_unmarked_state() const {
+    return stage() == Stage::kPausing && ledger_.unmarked_state_bytes().has_value();
+  }
   bool may_be_stale() const { return ledger_.marks().peer_has_owned != 0; }
   void hand_over(Instant now);
   void end_without_state(std::string_view why, Instant now);

@@ -111,6 +111,11 @@ const void* pageferry_state_data(const pageferry_state* state, size_t* length) {
   return state->bytes.data();
 }
 
+void pageferry_state_keep(pageferry_state* state, int keeps) {
+  keeps != 0 && !state->incomplete ? state->notes->keep_state(state->bytes)
+                                   : state->notes->drop_state();
+}
+
 int pageferry_page_is_here(const pageferry_vm* vm, const void* address) {
   return static_cast<const AttachedVm*>(vm)->page_is_here(address) ? 1 : 0;
 }

@@ -3,8 +3,22 @@
 #include <unistd.h>
 
 #include <tuple>
+#include <utility>
 
 namespace pageferry::vmm {
+namespace {
+
+uint64_t read_word(int ledger, uint64_t offset) {
+  uint64_t word = 0;
+  return ::pread(ledger, &word, sizeof word, static_cast<off_t>(offset)) == sizeof word ? word : 0;
+}
+
+// Its page has been allocated, so this does not fail for want of memory.
+void write_word(int ledger, uint64_t offset, uint64_t word) {
+  std::ignore = ::pwrite(ledger, &word, sizeof word, static_cast<off_t>(offset));
+}
+
+}  // namespace
 
 void LedgerNotes::follow(const Fd& ledger, bool is_sources) {
   ScopedLock lock(mutex_);
@@ -18,38 +32,47 @@ void LedgerNotes::handle_resume() {
   has_resume_ = true;
 }
 
-// The agent has allocated the page, so this does not fail for want of memory.
 void LedgerNotes::note(RunNote note) {
   ScopedLock lock(mutex_);
-  if (has_resume_) std::ignore = ::pwrite(ledger_, &note, sizeof note, kRunNoteOffset);
+  if (has_resume_) write_word(ledger_, kRunNoteOffset, std::to_underlying(note));
 }
 
 void LedgerNotes::note_called_off() {
   ScopedLock lock(mutex_);
-  uint64_t one = 1;
-  if (is_sources_) std::ignore = ::pwrite(ledger_, &one, sizeof one, kCalledOffOffset);
+  if (is_sources_) write_word(ledger_, kCalledOffOffset, 1);
 }
 
 void LedgerNotes::note_shutdown(bool is_shut_down) {
   if (is_spent()) return;
   ScopedLock lock(mutex_);
-  uint64_t word = is_shut_down ? 1 : 0;
-  if (is_sources_) std::ignore = ::pwrite(ledger_, &word, sizeof word, kShutDownOffset);
+  if (is_sources_) write_word(ledger_, kShutDownOffset, is_shut_down ? 1 : 0);
 }
 
 void LedgerNotes::keep_state(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
-  uint64_t room = 0, word = state.size() + 1;
-  if (::pread(ledger_, &room, sizeof room, kStateNoteOffset) != sizeof room || room == 0) return;
-  auto at = static_cast<off_t>(room);
-  if (::pwrite(ledger_, state.data(), state.size(), at + off_t{sizeof word}) == std::ssize(state))
-    std::ignore = ::pwrite(ledger_, &word, sizeof word, at);
+  uint64_t room = read_word(ledger_, kStateNoteOffset), word = state.size() + 1;
+  if (room == 0 || read_word(ledger_, kUnmarkedStateOffset) == word) return;
+  auto at = static_cast<off_t>(room + sizeof word);
+  bool is_whole = ::pwrite(ledger_, state.data(), state.size(), at) == std::ssize(state);
+  write_word(ledger_, kUnmarkedStateOffset, is_whole ? word : 0);
+}
+
+void LedgerNotes::note_state_is_marked() {
+  ScopedLock lock(mutex_);
+  uint64_t word = read_word(ledger_, kUnmarkedStateOffset);
+  if (word == 0) return;
+  write_word(ledger_, read_word(ledger_, kStateNoteOffset), word);
+  write_word(ledger_, kUnmarkedStateOffset, 0);
+}
+
+void LedgerNotes::drop_state() {
+  ScopedLock lock(mutex_);
+  write_word(ledger_, kUnmarkedStateOffset, 0);
 }
 
 bool LedgerNotes::is_spent() {
   ScopedLock lock(mutex_);
-  uint64_t word = 0;
-  return ::pread(ledger_, &word, sizeof word, kSpentOffset) == sizeof word && word == 1;
+  return read_word(ledger_, kSpentOffset) == 1;
 }
 
 }  // namespace pageferry::vmm

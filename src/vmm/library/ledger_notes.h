@@ -23,8 +23,12 @@ class LedgerNotes {
   // Nor does this, or once the migration has ended.
   void note_shutdown(bool is_shut_down);
   bool is_spent();
-  // For a keeper, in case no agent reads it. It is no matter if that fails.
+  // In case the VMM dies before an agent has read it. It is no matter if that fails. A state only
+  // grows, so one of the same size is not written again.
   void keep_state(std::span<const std::byte> state);
+  // The fence has named that state, or has found it stale.
+  void note_state_is_marked();
+  void drop_state();
 
  private:
   CheckedMutex mutex_;

@@ -46,15 +46,18 @@ Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
   running_ = false;  // Even a pause that fails may have stopped something.
   PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
   note_when_stopped();
-  pageferry_state state;
+  pageferry_state state{.notes = &notes};
   Result<> saved =
       run_unless_forbidden("save", false, [&] { return callbacks_.save(context_, &state); });
   if (state.incomplete) {
     return fail("the VM's state exceeds {}, or the VMM's memory", format_size(kMaxStateBytes));
   }
   PF_TRY(saved);
-  PF_TRY(fence_.after_save(state.bytes));
   notes.keep_state(state.bytes);
+  Result<> marked = fence_.after_save(state.bytes);
+  if (!marked && marked.error().kind == Error::Kind::kRefused) notes.drop_state();
+  PF_TRY(marked);
+  notes.note_state_is_marked();
   return create_memfd("pageferry-state", state.bytes);
 }
 

@@ -16,6 +16,7 @@
 struct pageferry_state {
   std::vector<std::byte> bytes;
   bool incomplete = false;  // An append has failed.
+  pageferry::vmm::LedgerNotes* notes = nullptr;
 };
 
 namespace pageferry::vmm {

@@ -1,0 +1,45 @@
+"""A source's VMM that is killed as it waits for the fence, after its save, costs no VM."""
+
+import pytest
+from staging import Staged, restart
+from support import assert_healthy
+from test_fence import end, on_storage
+from test_fence_waits import await_hang
+from test_second_attempt import await_the_question
+
+pytestmark = pytest.mark.heavy
+
+
+@pytest.fixture
+def freeze(rig, a, monkeypatch):
+    """The source's writes to the fence hang while this file exists."""
+    (folder := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(folder))
+    return on_storage(rig, folder, a, "frozen")
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "a cancel", "no agent", "a detour"])
+def test_the_vm_waits_for_a_retry(rig, a, b, freeze, meanwhile):
+    with Staged(rig, a, b) as move:
+        move.reach("pause")
+        freeze.touch()
+        move.go_on()
+        move.leaving.wait("saved")
+        await_hang(freeze)
+        if meanwhile == "a cancel":
+            a.cancel(move.id)
+        if meanwhile == "no agent":
+            a.kill()
+        end(move.leaving)
+        if meanwhile == "no agent":
+            restart(a)
+        await_the_question(move, "no fence guards it")
+        assert not move.arriving.events("loaded")
+        to, arriving = b, move.arriving
+        if meanwhile in ("a cancel", "a detour"):
+            end(arriving)
+            to = rig.host("c") if meanwhile == "a detour" else b
+            arriving = move.vm.expect(to)
+        a.retry(move.id, *[to][: to is not b])
+        assert a.wait(move.id).outcome == to.wait(move.id).outcome == "completed"
+        assert_healthy(arriving)
