@@ -92,22 +92,49 @@ def test_a_cancel_frees_a_launched_vmm_that_attaches_as_it_comes(rig, a):
             b.wait(id)
 
 
+def begin_twice(launcher, vm, a, why):
+    """Returns the first launch, and the move that is now under way."""
+    b = launcher.host
+    vm.boot(a)
+    id = a.migrate(vm.name, b).id
+    first = launcher.await_launch()
+    if why == "cancel":
+        a.cancel(id)
+        b.wait(id)
+        wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+        id = a.migrate(vm.name, b).id
+    else:
+        b.kill()
+        b.start()
+    return first, id
+
+
+@pytest.mark.parametrize("why", ["cancel", "restart"])
+@pytest.mark.parametrize("then", ["attaches", "dies"])
+def test_nothing_is_launched_beside_a_vmm_that_still_starts(rig, a, why, then):
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm) as launcher:
+        pid, id = begin_twice(launcher, vm, a, why)
+        wait_until(
+            lambda: "an earlier launch" in launcher.host.log.read_text()
+            or len(os.listdir(launcher.folder)) > 1,
+            "the move to need a VMM",
+        )
+        assert os.listdir(launcher.folder) == [str(pid)]
+        if then == "dies":
+            os.kill(pid, signal.SIGKILL)
+            launcher.let(pid)
+            pid = launcher.await_launch()
+        launcher.let(pid)
+        assert a.wait(id).outcome == "completed"
+        assert launcher.host.vms()[vm.name].pid == pid and not os.listdir(launcher.folder)
+
+
 @pytest.mark.parametrize("why", ["cancel", "restart"])
 def test_of_two_launched_vmms_one_gets_the_vm_and_the_other_is_freed(rig, a, why):
     vm = rig.vm(SMALL)
-    with SlowLauncher(rig, vm) as launcher:
-        b = launcher.host
-        vm.boot(a)
-        id = a.migrate(vm.name, b).id
-        first = launcher.await_launch()
-        if why == "cancel":
-            a.cancel(id)
-            b.wait(id)
-            wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
-            id = a.migrate(vm.name, b).id
-        else:
-            b.kill()
-            b.start()
+    with SlowLauncher(rig, vm, as_daemon=True) as launcher:
+        first, id = begin_twice(launcher, vm, a, why)
         second = launcher.await_launch()
         launcher.let(first)
         assert a.wait(id).outcome == "completed"

@@ -4,6 +4,7 @@
 #include <systemd/sd-login.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 #include <csignal>
 #include <cstdlib>
@@ -111,6 +112,10 @@ fs::path Launcher::record_of(std::string_view vm, pid_t process, const Birth& bi
   return folder() / fmt::format("{}:{}:{}", vm, process, birth.ticks_since_boot);
 }
 
+bool Launcher::has_process_for(std::string_view vm) const {
+  return std::ranges::count(forget_the_dead(), vm) > 0;
+}
+
 bool Launcher::has_started_any() const {
   std::error_code error;
   return fs::exists(folder(), error);
@@ -154,15 +159,22 @@ std::vector<Launcher::Pending> Launcher::pending() const {
   return all;
 }
 
-void Launcher::forget_the_dead() const {
+std::vector<std::string> Launcher::forget_the_dead() const {
+  std::vector<std::string> living;
   std::error_code error;
   for (fs::directory_iterator entry(folder(), error), end; entry != end; entry.increment(error)) {
     std::string name = entry->path().filename();
     name.resize(std::min(name.rfind(':'), name.size()));
     pid_t process = 0;
     std::from_chars(name.data() + (name.rfind(':') + 1), name.data() + name.size(), process);
-    if (process > 0 && ::kill(process, 0) != 0 && errno == ESRCH) ::unlink(entry->path().c_str());
+    if (process <= 0 || !name.contains(':')) continue;
+    if (::kill(process, 0) != 0 && errno == ESRCH) {
+      ::unlink(entry->path().c_str());
+    } else {
+      living.push_back(name.substr(0, name.rfind(':')));
+    }
   }
+  return living;
 }
 
 Result<fs::path> Launcher::record(std::string_view vm, pid_t process, const Birth& birth) const {

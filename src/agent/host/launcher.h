@@ -52,6 +52,7 @@ class Launcher {
   // Whether the process was started for this VM, or descends from one that was and still lives. A
   // yes holds for as long as the process does.
   Result<bool> has_started(pid_t process, std::string_view vm) const;
+  bool has_process_for(std::string_view vm) const;
   // False if no agent of this socket has ever started one.
   bool has_started_any() const;
 
@@ -71,7 +72,8 @@ class Launcher {
   std::filesystem::path record_of(std::string_view vm, pid_t process, const Birth& birth) const;
   Result<std::filesystem::path> record(std::string_view vm, pid_t process,
                                        const Birth& birth) const;
-  void forget_the_dead() const;
+  // Returns the VMs of the living.
+  std::vector<std::string> forget_the_dead() const;
   std::filesystem::path folder() const { return vmm_socket_.native() + ".launched"; }
 
   const std::vector<std::string> command_;

@@ -94,6 +94,13 @@ void Launches::end_search(AttemptId attempt, bool found) {
   discard_strays();
 }
 
+bool Launches::is_still_starting(std::string_view vm) {
+  ScopedLock lock(mutex_);
+  auto is_open = [&](const Search& launch) { return launch.vm == vm && now() < launch.until; };
+  return (std::ranges::any_of(launches_, is_open) || std::ranges::any_of(inherited_, is_open)) &&
+         launcher_.has_process_for(vm);
+}
+
 Result<> Launches::check_none_for_another(std::string_view vm, std::string_view source) {
   ScopedLock lock(mutex_);
   auto is_in_the_way = [&](const Search& one) {

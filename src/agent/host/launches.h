@@ -28,6 +28,8 @@ class Launches {
   void note_launching(AttemptId attempt);
   void note_launch(AttemptId attempt);
   void end_search(AttemptId attempt, bool found);
+  // Whether an earlier launch for that VM may yet bring a VMM, and its process lives.
+  bool is_still_starting(std::string_view vm);
   // Fails while a VMM is being launched for a VM of that name from another host. Such a VMM may not
   // have been told its source, and would take whichever came first.
   Result<> check_none_for_another(std::string_view vm, std::string_view source);
