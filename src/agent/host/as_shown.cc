@@ -10,6 +10,11 @@ bool awaits_last_word(const v1::Migration& status) {
 
 v1::Migration as_shown(v1::Migration status) {
   status.clear_boot_id();
+  // The destination has run the VM, which makes two runs only if this copy is resumed.
+  if (status.runs_twice() && status.still_paused()) {
+    status.clear_runs_twice();
+    status.set_paused_copy_is_stale(true);
+  }
   if (!status.has_kept_in()) return status;
   status.set_phase(status.kept_in());
   status.set_outcome(v1::OUTCOME_UNKNOWN);

@@ -71,7 +71,7 @@ int ShownFigures::Figures::ending_in_place_of(const v1::Migration& attempt) cons
 void ShownFigures::Figures::take_ending(const v1::Migration& ended) {
   ending = ends_migration(ended) ? ended.outcome() : v1::OUTCOME_UNSPECIFIED;
   still_paused = ended.still_paused();
-  runs_twice = ended.runs_twice();
+  runs_twice = ended.runs_twice() || ended.paused_copy_is_stale();
   arrived_stopped = ended.arrived_stopped();
   bool has_left = ended.role() == v1::ROLE_SOURCE && ending == v1::OUTCOME_COMPLETED;
   arrived_at = has_left ? ended.peer() : "";
