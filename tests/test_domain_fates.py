@@ -274,3 +274,28 @@ def test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed(rig):
         wait_until(lambda: subprocess.run(look).returncode, "libvirtd to stop", every=0.1)
     assert alpha.agent.cli("migrate", "db1", "--to", "beta").returncode == 10
     assert listed(alpha) == [("failed", "none")]
+
+
+@pytest.mark.parametrize("end", ["arrives", "is booted afresh"])
+def test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move(rig, end):
+    operate, alpha, beta = join_a_fleet(rig, cloud := Cloud(rig), **moving_by(None))
+    domain = booted(cloud, memory="private", vcpus=1)
+    operate("drain", "alpha", "--detach").check_returncode()
+    operate(*ROLLOUT, "--detach", "--max-out-per-cell", 1).check_returncode()
+    (move := Move(domain, alpha, beta, *CRAWL)).await_progress()
+    for host in ("alpha", "beta"):
+        operate("drain", host, "--dry-run")  # This waits for a fresh report.
+    operate("drain", "alpha", "--detach").check_returncode()
+    alpha.agent.stop()
+    if end == "arrives":
+        alpha.virsh(f"migrate-setmaxdowntime db1 {A_MINUTE_MS}; migrate-setspeed db1 {FLAT_OUT}")
+        move.succeed()
+    else:
+        alpha.kill_qemu("db1")
+        move.process.wait()
+        wait_until(lambda: not beta.state("db1"), "libvirt to give it up", every=0.1)
+        beta.virsh("create", domain.xml())
+    alpha.agent.start()
+    drain, rollout = operate("drain", "alpha"), operate("rollout", "status").stdout
+    expected = (0, False) if end == "arrives" else (13, True)
+    assert (drain.returncode, "may have lost" in rollout) == expected, drain.stdout + rollout

@@ -15,6 +15,8 @@ namespace {
 
 // By then a move has reached its destination, whose own reports count it, unless it stands still.
 constexpr Duration kLongSilence = 1min;
+// A destination reports every second, and its agent rests for two if libvirtd is slow to answer.
+constexpr Duration kTimeToVouch = 8s;
 // Moves wait beyond this, so that the intent stays small.
 constexpr int kMostClaims = 1024;
 // One host cannot take them all by what it reports.
@@ -141,7 +143,28 @@ void Cell::claim_moves_of_others() {
   }
 }
 
-// The host at which its VM has arrived, or null. An operator may have called that by another name.
+// An operator or QEMU may have called it by another name.
+const Host* Cell::find_destination(const v1::Claim& claim) const {
+  if (const Host* to = find_host(claim.to())) return to;
+  for (const auto& [name, host] : hosts_) {
+    if (host.answers_to(claim.to())) return &host;
+  }
+  return nullptr;
+}
+
+// Its source has just said that it cannot tell the end of QEMU's own migration. A QEMU that has
+// lost its stream may stay for good, so the wait is bounded.
+bool Cell::awaits_destinations_word(const v1::Claim& claim) const {
+  const Host* from = find_host(claim.from());
+  if (from == nullptr || from->explained.contains(claim.vm().name()) ||
+      !is_awaited_by_qemu(claim, find_destination(claim)))
+    return false;
+  return std::ranges::any_of(from->ended, [&](const Ended& ended) {
+    return ended.digest == claim.move() && now_ < ended.at + kTimeToVouch;
+  });
+}
+
+// The host at which its VM has arrived, or null.
 // Every host can read the claim in its copy of the intent, so no other's word counts.
 const Host* Cell::find_receiver(const v1::Claim& claim) const {
   if (const Host* to = find_host(claim.to())) return has_arrived(claim, to) ? to : nullptr;
@@ -270,12 +293,16 @@ void Cell::tend_claims() {
   }
   for (v1::Claim& claim : *intent_.mutable_claims()) {
     if (note_identities(claim, find_host(claim.from()), find_host(claim.to()))) touch();
+    if (claim.vm().managed() &&
+        note_receiving_qemu(claim, find_host(claim.from()), find_destination(claim)))
+      touch();
   }
   tend_the_dead();
   drop_claims([&](const v1::Claim& claim) {
     Host* from = find_host(claim.from());
     Host* to = find_host(claim.to());
-    if (is_told(claim, from) || !is_over(claim, from, to, intent_.hosts().contains(claim.to())))
+    if (is_told(claim, from) || !is_over(claim, from, to, intent_.hosts().contains(claim.to())) ||
+        awaits_destinations_word(claim))
       return false;
     if (to != nullptr) to->await_landing(vm_of(claim.vm(), policy_));
     settle(claim);

@@ -75,7 +75,48 @@ void note_destination_vmm(v1::Claim& claim, const Host* from, const Host* to) {
   if (is_arriving(claim, to) || (is_being_sent && is_first)) claim.set_to_vmm(vm->presence_id);
 }
 
+// The process id of the domain of that name, if it is an incoming QEMU in that state. Otherwise 0.
+uint32_t incoming_qemu(const v1::Claim& claim, const Host* to, bool has_arrived) {
+  const Vm* vm = to != nullptr && to->present ? find_at(claim, to) : nullptr;
+  if (vm == nullptr) return 0;
+  auto found = to->facts.incoming_qemus().find(vm->pid);
+  return found != to->facts.incoming_qemus().end() && found->second == has_arrived ? vm->pid : 0;
+}
+
+bool is_in_its_qemu(const v1::Claim& claim, const Host* to) {
+  return claim.is_in_to_qemu() ||
+         (claim.to_qemu() != 0 && claim.to_qemu() == incoming_qemu(claim, to, true));
+}
+
 }  // namespace
+
+// A host has one domain of a name. So while the VM's own QEMU is sending to that host, the one that
+// waits there is its receiver. The command may try again, but only until all has been sent.
+bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
+  if (claim.is_in_to_qemu()) return false;
+  if (is_in_its_qemu(claim, to)) {
+    claim.set_is_in_to_qemu(true);
+    return true;
+  }
+  const uint32_t waiting = incoming_qemu(claim, to, false);
+  const Vm* sender = from != nullptr && from->present ? find_at(claim, from) : nullptr;
+  if (waiting == 0 || waiting == claim.to_qemu() || sender == nullptr ||
+      sender->pid != claim.from_pid())
+    return false;
+  auto sends_it = [&](const v1::Migration& m) {
+    return is_it(claim, m, v1::ROLE_SOURCE) && m.mover() == v1::MOVER_QEMU &&
+           m.phase() == v1::PHASE_PRECOPY;
+  };
+  if (std::ranges::none_of(from->migrations, sends_it)) return false;
+  claim.set_to_qemu(waiting);
+  claim.set_to_boot(digest_of_boot(to->facts));
+  return true;
+}
+
+bool is_awaited_by_qemu(const v1::Claim& claim, const Host* to) {
+  return !claim.is_in_to_qemu() && claim.to_qemu() != 0 &&
+         claim.to_qemu() == incoming_qemu(claim, to, false);
+}
 
 void note_source_vmm(v1::Claim& claim, const Vm& vm) {
   claim.set_from_vmm(vm.presence_id);
@@ -120,7 +161,7 @@ bool is_arriving(const v1::Claim& claim, const Host* to) {
 bool has_arrived(const v1::Claim& claim, const Host* to) {
   if (to == nullptr) return false;
   auto says_so = [&](const v1::Migration& m) { return is_it(claim, m, v1::ROLE_DESTINATION); };
-  if (std::ranges::any_of(to->completed, says_so)) return true;
+  if (std::ranges::any_of(to->completed, says_so) || is_in_its_qemu(claim, to)) return true;
   const Vm* vm = to->present ? find_at(claim, to) : nullptr;
   return vm != nullptr && vm->state == v1::Vm::STATE_RUNNING && is_in(*vm, claim.to_vmm(), 0);
 }

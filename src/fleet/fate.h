@@ -12,6 +12,10 @@ namespace pageferry::fleet {
 void note_source_vmm(v1::Claim& claim, const Vm& vm);
 // Notes what the latest reports add, and returns whether that was anything.
 bool note_identities(v1::Claim& claim, const Host* from, const Host* to);
+// The same for the QEMU that receives a domain by QEMU's own migration, which has no id there.
+bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to);
+// That QEMU is still there, and has yet to be seen with all of the domain.
+bool is_awaited_by_qemu(const v1::Claim& claim, const Host* to);
 
 // Whether the claim's VM is known to have had another VMM at its source than this one.
 bool is_a_namesake(const v1::Claim& claim, const Vm& vm);

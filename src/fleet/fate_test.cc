@@ -422,5 +422,60 @@ TEST_F(Fate, AVmThatIsRestartedBeforeItsMoveIsOrderedIsNotLost) {
   EXPECT_EQ(losses(), 0);
 }
 
+// QEMU's own migration is sending "db", and its source will not hear how that ends.
+class UnheardEnd : public Fate {
+ protected:
+  void begin_by_qemu() {
+    begin(/*managed=*/true);
+    migration("a", "db").set_mover(v1::MOVER_QEMU);
+  }
+
+  bool& start_incoming_qemu() {
+    hosts_["b"].report.clear_vms();
+    return (*hosts_["b"].report.mutable_facts()->mutable_incoming_qemus())[boot("b", true).pid()];
+  }
+};
+
+TEST_F(UnheardEnd, IsNoLossOnceTheQemuThatWaitedForTheDomainHasIt) {
+  for (bool is_later : {false, true}) {
+    begin_by_qemu();
+    bool& has_arrived = start_incoming_qemu();
+    pass();
+    end_move("a", "db", v1::OUTCOME_UNKNOWN);
+    if (is_later) elect();
+    EXPECT_EQ(losses(), 0);
+    EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINING);
+    has_arrived = true;
+    EXPECT_EQ(losses(), 0);
+    EXPECT_EQ(cell_->status("a")->state(), v1::HostStatus::STATE_DRAINED);
+  }
+}
+
+TEST_F(UnheardEnd, IsALossIfThatNeverHasIt) {
+  for (bool is_later : {false, true}) {
+    begin_by_qemu();
+    start_incoming_qemu();
+    pass();
+    end_move("a", "db", v1::OUTCOME_UNKNOWN);
+    if (is_later) elect();
+    pass(10s);
+    EXPECT_EQ(losses(), 1);
+  }
+}
+
+TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
+  for (bool was_seen : {false, true}) {
+    begin_by_qemu();
+    if (was_seen) start_incoming_qemu();
+    pass();
+    migration("a", "db").set_phase(v1::PHASE_HANDOVER);
+    bool& has_arrived = start_incoming_qemu();
+    pass();
+    has_arrived = true;
+    end_move("a", "db", v1::OUTCOME_UNKNOWN);
+    EXPECT_EQ(losses(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace pageferry::fleet

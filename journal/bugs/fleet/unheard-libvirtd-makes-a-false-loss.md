@@ -1,9 +1,21 @@
-# A safe domain "may have been lost" when libvirtd is not heard
+# A safe domain "may have been lost" when libvirtd was not heard
 
-**Open.** It came with [the one rule for a domain's fate](../../decisions/domain-fate.md), whose tester found it. The old rule hid real losses, which is worse.
+**Partly fixed.** Cost: two fields in a claim and one in a report, and a fleet's agent asks libvirtd once about each domain that has come from a stream. A true loss is told up to 8 s later if its QEMU stays at the destination.
 
-**How it shows.** A drain exits with 13, or a rollout pauses, in two cases. An order cannot reach the source's stopped libvirtd. Or QEMU's own migration succeeds while the agent is down, or has no read-only socket.
+It came with [the one rule for a domain's fate](../../decisions/domain-fate.md), and an independent tester found it.
 
-**Cause,** by reading. Only libvirtd's live event confirms a move by QEMU, and an order whose libvirtd cannot be asked is `unknown`, even if QEMU tells of no move.
+**How it showed.** A drain exited with 13, or a rollout paused, in two cases. An order could not reach the source's stopped libvirtd. Or QEMU's own migration succeeded while the source's agent was down, or had no read-only socket.
 
-It has no test.
+**Cause.** A libvirtd without a socket counted as one that might be moving the domain. And only the source's live event from libvirtd confirmed a move by QEMU.
+
+**Fix.** A libvirtd that has neither a socket nor a pid file is off, and has no job. The order has then failed if QEMU says that the guest runs, and tells of no open move.
+
+For QEMU's own migration the planner asks the destination. Each host reports its QEMUs that were started with `-incoming`, and whether libvirtd runs them with the incoming job over.
+The claim notes the one that waits there while the source's QEMU is in precopy. Only that process proves an arrival, so a namesake that is booted or restored does not.
+QEMU knows its destination by an address, so a host now also answers to the address from which it calls the planner.
+
+**What was weighed.** A host could report all its addresses, but a hostile one could then vouch for any move. To put off judging the source's `unknown` is unsafe: a rollout that starts meanwhile lists that ending as counted. So the ending is passed over, and the stored claim decides.
+
+**What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused, or if the address is neither in the destination's certificate nor the one that it calls from. So it is for an order of another emulator's domain while libvirtd is off. The source's own `status` says `unknown`, which is true.
+
+**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`.

@@ -25,6 +25,7 @@ using nlohmann::json;
 using ownership::DomainJob;
 using ownership::DomainState;
 
+constexpr Duration kMoment = 100ms;
 constexpr Duration kRestAfterSilence = 2s;
 // Two changes of a file within this long may have the same time.
 constexpr Duration kFileTick = 20ms;
@@ -65,14 +66,20 @@ uint64_t parse_memory_option(const std::string& value) {
                                     : std::strtoull(value.c_str(), nullptr, 10) * kMiB;
 }
 
-// Returns whether the domain has slots for DIMMs. `fixed` gets the regions that are not DIMMs.
-bool read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Region>& fixed) {
+struct Options {
+  bool has_slots = false;  // For DIMMs.
+  bool is_incoming = false;
+};
+
+// `fixed` gets the regions that are not DIMMs.
+Options read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Region>& fixed) {
   std::ifstream in(file);
   uint64_t bytes = 0;
-  bool has_slots = false;
+  Options options;
   for (std::string option, value; std::getline(in, value, '\0'); option = value) {
     if (option == "-m") bytes = parse_memory_option(value);
-    has_slots |= option == "-m" && value.contains(",slots=");
+    options.has_slots |= option == "-m" && value.contains(",slots=");
+    options.is_incoming |= value == "-incoming";
     int before = vm.regions_size();
     if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
     if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
@@ -81,7 +88,7 @@ bool read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Region>
   }
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
   if (fixed.empty() && !vm.regions().empty()) fixed.push_back(vm.regions(0));
-  return has_slots;
+  return options;
 }
 
 // libvirt backs a DIMM as it does its node unless it is told otherwise. `before` has the nodes.
@@ -274,6 +281,31 @@ DomainState Domains::last_state_of(const v1::Vm& domain) {
   return answer;
 }
 
+// In a postcopy it runs already, but libvirtd keeps the job, also once that has failed.
+std::optional<bool> Domains::has_arrived(const v1::Vm& domain) {
+  auto find_in = [&](Known& all) -> Domain* {
+    for (auto& [name, one] : all) {
+      if (one.vm.name() == domain.name() && one.vm.pid() == domain.pid()) return &one;
+    }
+    return nullptr;
+  };
+  const std::optional<bool> known = known_.with([&](Known& all) {
+    const Domain* one = find_in(all);
+    return one != nullptr ? one->has_arrived : std::nullopt;
+  });
+  if (known != false || domain.paused() || domain.state() != v1::Vm::STATE_RUNNING ||
+      now() < glances_again_at_.load() || last_state_of(domain) != DomainState::kRunning)
+    return known;
+  const DomainJob job = job_of(domain, [end = now() + kMoment] { return now() > end; });
+  if (job == DomainJob::kAway || job == DomainJob::kRefused)
+    glances_again_at_.store(now() + kRestAfterSilence);
+  if (job != DomainJob::kNone && job != DomainJob::kOther) return false;
+  known_.with([&](Known& all) {
+    if (Domain* one = find_in(all)) one->has_arrived = true;
+  });
+  return true;
+}
+
 DomainState Domains::state_of(const v1::Vm& domain) const {
   fs::path file = file_of(domain);
   return file == run_dir_ ? DomainState::kRefused : ask_for_state(socket(), file.stem().native());
@@ -347,8 +379,11 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   vm.set_pid(pid);
   vm.set_managed(true);
   std::vector<v1::Region> regions;
-  bool has_slots = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm, regions);
-  return {.vm = std::move(vm), .without_dimms = std::move(regions), .has_slots = has_slots};
+  Options options = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm, regions);
+  return {.vm = std::move(vm),
+          .without_dimms = std::move(regions),
+          .has_slots = options.has_slots,
+          .has_arrived = options.is_incoming ? std::optional(false) : std::nullopt};
 }
 
 }  // namespace pageferry

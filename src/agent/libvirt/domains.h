@@ -57,6 +57,10 @@ class Domains {
   // only a moment, and only after a change.
   ownership::DomainState last_state_of(const v1::Vm& domain);
 
+  // Whether one of list()'s domains has been seen to run with its incoming migration over. Nothing
+  // if its QEMU was not started for one. It waits only a moment.
+  std::optional<bool> has_arrived(const v1::Vm& domain);
+
   // These two ask libvirtd, and wait for it.
   ownership::DomainState state_of(const v1::Vm& domain) const;
   ownership::DomainJob job_of(const v1::Vm& domain, const std::function<bool()>& is_moot) const;
@@ -86,6 +90,7 @@ class Domains {
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
     ownership::DomainState state{};
     std::optional<std::filesystem::file_time_type> state_from;  // The same for `state`.
+    std::optional<bool> has_arrived;
   };
   using Known = std::map<std::string, Domain>;
 

@@ -96,8 +96,13 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
         Result<> complete = control.check_before_a_reboot(vms);
-        if (complete) complete = domains->check_all_among(vms);
+        Result<> has_all_domains = domains->check_all_among(vms);
+        if (complete) complete = has_all_domains;
         if (!complete) present.set_unaccounted(printable(complete.error().message));
+        for (const v1::Vm& vm : vms) {
+          if (std::optional<bool> has_arrived = domains->has_arrived(vm))
+            (*present.mutable_incoming_qemus())[vm.pid()] = *has_arrived;
+        }
         present.set_up_s(to_seconds(now() - booted));
         return present;
       };

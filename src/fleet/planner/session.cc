@@ -5,8 +5,17 @@ namespace {
 
 constexpr size_t kMostUnsent = 256;
 
+// gRPC writes "ipv4:10.0.0.2:PORT" or "ipv6:%5B::1%5D:PORT", and older versions plain brackets.
+std::string address_in(std::string_view peer) {
+  peer.remove_prefix(peer.find(':') + 1);
+  peer = peer.substr(0, peer.rfind(':'));
+  size_t bracket = peer.starts_with("%5B") ? 3 : peer.starts_with('[') ? 1 : 0;
+  return std::string(peer.substr(bracket, peer.size() - 2 * bracket));
+}
+
+// QEMU knows its destination only by an address.
 std::vector<std::string> names_of(const grpc::CallbackServerContext& call) {
-  std::vector<std::string> names;
+  std::vector<std::string> names{address_in(call.peer())};
   for (const auto& name : call.auth_context()->FindPropertyValues("x509_subject_alternative_name"))
     names.emplace_back(name.data(), name.size());
   return names;
