@@ -7,6 +7,7 @@
 #include "agent/dry_run/dry_run.h"
 #include "agent/host/headroom.h"
 #include "agent/requests.h"
+#include "base/move_id.h"
 #include "core/ownership/staleness.h"
 #include "daemon/log.h"
 
@@ -25,6 +26,7 @@ Result<v1::Migration> Dispatcher::migrate(const v1::MigrateRequest& request) {
                 vm->name());
   }
   PF_TRY(check_is_not_left_paused(vm));
+  record.id = tie_to_vmm(record.id, vm->presence_id());
   return PF_TRY(begin_outgoing(vm, record))->status();
 }
 
@@ -85,6 +87,7 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   request.set_bulk_port(host_.config.link.bulk_port);
   request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
   Record record = PF_TRY(record_for(request));
+  record.id = tie_to_vmm(record.id, vm->presence_id());
   record.ticket = PF_TRY(host_.ticket_of(*vm, record));
   record.request = orders.request;
   record.cap = Cap::without_postcopy(orders.has(PAGEFERRY_ALLOW_THROTTLE));

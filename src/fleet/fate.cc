@@ -1,7 +1,10 @@
 #include "fleet/fate.h"
 
 #include <algorithm>
+#include <charconv>
 #include <tuple>
+
+#include "base/move_id.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -44,7 +47,13 @@ bool tells_of(const Host* host, auto test) {
                              std::ranges::any_of(host->completed, test));
 }
 
-// Only the source can tell which VMM a move is of. One by libvirt changes its id once.
+bool has_id_of_another_vmm(const v1::Claim& claim, const v1::Migration& m) {
+  MigrationId id;
+  std::from_chars(m.id().data(), m.id().data() + m.id().size(), id.value, 16);
+  return claim.ties_ids_to_vmms() && tie_to_vmm(id, claim.from_vmm()) != id;
+}
+
+// A move by libvirt changes its id with each try.
 void note_id(v1::Claim& claim, const Host* from, const Host* to) {
   if (to != nullptr && (!claim.has_move() || claim.vm().managed())) {
     for (const auto* among : {&to->completed, &to->migrations}) {
@@ -52,7 +61,8 @@ void note_id(v1::Claim& claim, const Host* from, const Host* to) {
         auto disowns_it = [&](const v1::Migration& other) {
           return other.id() == m.id() && is_of_a_namesake(claim, other);
         };
-        if (may_be_it(claim, m, v1::ROLE_DESTINATION) && !tells_of(from, disowns_it)) {
+        if (may_be_it(claim, m, v1::ROLE_DESTINATION) && !has_id_of_another_vmm(claim, m) &&
+            !tells_of(from, disowns_it)) {
           claim.set_move(digest_of(m));
         }
       }

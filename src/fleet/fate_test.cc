@@ -1,7 +1,6 @@
 // A VM's name is not its identity.
 
-#include <gtest/gtest-spi.h>
-
+#include "base/move_id.h"
 #include "fleet/testing.h"
 
 namespace pageferry::fleet {
@@ -186,20 +185,47 @@ TEST_F(Fate, ALossNamesItsDestinationWhicheverHostTellsOfItFirst) {
   EXPECT_EQ(cell_->status("a")->losses(0).lost_by(), "b");
 }
 
-// A known issue, so its last check is expected to fail.
-TEST_F(Fate, NoNamesakesMovePassesForOneThatNoReportHasHad) {
-  for (const char* host : {"a", "b"}) add_host(host, 100);
-  boot("a");
-  elect();
-  v1::DrainRequest request;
-  request.set_host("a");
-  ASSERT_TRUE(cell_->drain(request));
-  while (moving().empty()) pass(50ms);
-  v1::Migration of_a_namesake = migration("a", "db");
-  of_a_namesake.set_id("by hand");
-  crash("a"), crash("b");
-  tell_of_arrival("a", of_a_namesake);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses(), 1), "losses()");
+class MoveThatNoReportHasHad : public Fate {
+ protected:
+  int losses_after_an_arrival(bool is_of_a_namesake) {
+    for (const char* host : {"a", "b"}) add_host(host, 100);
+    hosts_["a"].report.mutable_facts()->set_ties_ids_to_vmms(true);
+    const uint32_t vmm = boot("a").presence_id() + (is_of_a_namesake ? 1 : 0);
+    elect();
+    v1::DrainRequest request;
+    request.set_host("a");
+    EXPECT_TRUE(cell_->drain(request));
+    while (moving().empty()) pass(50ms);
+    v1::Migration arrival = migration("a", "db");
+    arrival.set_id(fmt::format("{:016x}", tie_to_vmm({0x7c9d'738b'c04d'd9c3}, vmm).value));
+    crash("a"), crash("b");
+    tell_of_arrival("a", arrival);
+    return losses();
+  }
+};
+
+TEST_F(MoveThatNoReportHasHad, IsKnownByItsDestinationsWord) {
+  EXPECT_EQ(losses_after_an_arrival(/*is_of_a_namesake=*/false), 0);
+}
+
+TEST_F(MoveThatNoReportHasHad, IsNotTakenForThatOfANamesake) {
+  EXPECT_EQ(losses_after_an_arrival(/*is_of_a_namesake=*/true), 1);
+}
+
+TEST_F(Fate, ADomainThatHasLeftSinceItsSourceRebootedIsANamesake) {
+  for (bool is_since : {false, true}) {
+    begin(/*managed=*/true);
+    hosts_["a"].silent = true;
+    pass(10s);
+    hosts_["a"].booted = now_ - 5s;
+    hosts_["a"].report.mutable_facts()->set_boot_id("second");
+    v1::Migration& told = hosts_["a"].ended.emplace_back(move_);
+    told.set_id("as QEMU has it");
+    told.set_outcome(v1::OUTCOME_COMPLETED);
+    told.set_started_unix_ms((now_ - (is_since ? 2s : 9s)).time_since_epoch() / 1ms);
+    crash("a");
+    EXPECT_EQ(losses(), is_since ? 1 : 0);
+  }
 }
 
 TEST_F(Fate, WhoeverCallsASourceDeadHearsOfWhatWasOnItsWay) {

@@ -32,6 +32,7 @@ Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name)
                 fleet.boot_id_file.native());
   }
   facts.set_rack(fleet.rack);
+  facts.set_ties_ids_to_vmms(true);
   facts.set_address(
       join_host_port(fleet.address.empty() ? name : fleet.address, config.link.urgent_port));
   facts.set_bulk_port(config.link.bulk_port);
