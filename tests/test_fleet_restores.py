@@ -65,7 +65,6 @@ def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
         assert not are_both_active
 
 
-@known_issue("a planner overwrites the evidence of a lost change before it has stored the loss")
 def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):
     plane, a, b, c = start_fleet(rig, dict(a=[], b=[], c=[]))
     etcd = plane.etcd[0]
@@ -82,15 +81,23 @@ def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):
     plane.await_hosts(1)
     plane.ask("accept-intent")
 
+    def terms_ended():
+        events = [it["event"] for planner in plane.planners[CELL] for it in planner.events()]
+        return events.count("out of office")
+
     evidence = {copy: copy.read_bytes() for copy in map(copy_of, (a, b))}
+    before = terms_ended()
     etcd.run_out_of_space()
     a.host.start(), b.host.start()
-    happens(lambda: all(copy.read_bytes() != old for copy, old in evidence.items()), 60)
+    wait_until(
+        lambda: terms_ended() > before
+        or all(copy.read_bytes() != old for copy, old in evidence.items()),
+        "the planner to replace their copies, or to lose its lease",
+    )
     fail_over(plane, lambda: etcd.ctl("alarm", "disarm").check_returncode())
     plane.await_hosts(3)
     is_safe = happens(lambda: doubts(plane) or plane.hosts()["a"]["cordoned"], 3)
-    with the_known_issue():
-        assert is_safe
+    assert is_safe
 
 
 @known_issue("an agent reads its copy of the intent only as it starts")

@@ -135,6 +135,8 @@ Result<> Cell::accept_intent() {
 
 // Witnesses are given every version of the intent. The others get the latest, one in each poll.
 void Cell::tend_copies() {
+  // Until then, a host's copy may be all that could tell the next planner of the loss.
+  if (stored_ < loss_noted_in_) return;
   const v1::Witnesses& witnesses = intent_.witnesses();
   Host* stalest = nullptr;
   std::vector<uint64_t> versions;
