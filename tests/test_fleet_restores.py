@@ -3,7 +3,7 @@
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, fail_over, happens, start_fleet
+from fleets import CELL, SlowToConnect, fail_over, happens, start_fleet
 from known import known_issue, the_known_issue
 from rig import wait_until
 
@@ -28,8 +28,8 @@ def copy_of(machine):
     return machine.host.config["state_dir"] / "fleet.intent"
 
 
-@known_issue("old members of a restored etcd elect a second planner")
-def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
+def split_etcd(rig):
+    """One member is restored alone, and the two others come back with their data."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
     Machine(rig, "a", CELL, "a", plane.addresses(CELL), "64MiB")
     plane.await_hosts(1)
@@ -51,18 +51,44 @@ def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
     for member in lost:
         member.start()
     await_quorum(lost[0])
+    return plane, lost, returning, surviving
 
-    def takes_office():
-        """A planner that finds the old members slow goes on to the restored one, and stays."""
-        returning.kill()
-        seen = len(returning.events())
-        returning.start()
-        return happens(lambda: "active" in [it["event"] for it in returning.events()[seen:]], 20)
 
-    has_taken_office = any(takes_office() for _ in range(4))
-    are_both_active = has_taken_office and happens(surviving.is_active, 60)
-    with the_known_issue():
-        assert not are_both_active
+def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
+    plane, lost, returning, surviving = split_etcd(rig)
+    seen = len(returning.events())
+    returning.start()
+
+    def sees_the_split():
+        return "etcd is split" in str(returning.events()[seen:])
+
+    wait_until(sees_the_split, "the planner to see both clusters", every=0.2)
+    wait_until(lambda: not returning.is_active(), "it to stand back", every=0.2)
+    assert not happens(returning.is_active, 12)
+    plane.ask("cordon", "a")
+
+    surviving.kill()
+    for member in lost:
+        member.kill()
+    wait_until(returning.is_active, "it to take over once the old members are gone", every=0.2)
+    assert plane.hosts()["a"]["cordoned"]
+
+
+def test_two_planners_do_not_stay_in_office_once_one_sees_both_clusters(rig):
+    plane, _, returning, surviving = split_etcd(rig)
+    restored = plane.etcd[-1].address
+    road = SlowToConnect(restored, 2379)
+    road.is_cut = True
+    settings = returning.config_file.read_text()
+    returning.config_file.write_text(settings.replace(f'"{restored}"', f'"{road.address}"'))
+    seen = len(returning.events())
+    returning.start()
+    wait_until(lambda: returning.events()[seen:], "it to start")
+    wait_until(returning.is_active, "the old members to elect it", every=0.2)
+    road.is_cut = False
+    wait_until(lambda: not returning.is_active(), "it to leave office", every=0.2)
+    wait_until(lambda: "etcd is split" in str(returning.events()), "it to say why", every=0.2)
+    wait_until(surviving.is_active, "the other to be in office", every=0.2)
 
 
 def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):

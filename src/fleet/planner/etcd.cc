@@ -2,6 +2,8 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <future>
+
 #include "daemon/log.h"
 
 namespace pageferry::fleet {
@@ -31,6 +33,7 @@ Result<Etcd> Etcd::connect(const Credentials& credentials,
 
 bool Etcd::get_ready_to_replace(const Etcd& other) {
   current_ = other.current_;
+  cluster_ = other.cluster_;
   return members_[current_].channel->WaitForConnected(std::chrono::system_clock::now() + 10ms);
 }
 
@@ -43,7 +46,12 @@ Result<Reply> Etcd::call(auto attempt) {
   Member& member = members_[current_];
   Reply reply;
   grpc::Status status = attempt(member, &context, &reply);
-  if (status.ok()) return reply;
+  if (status.ok() && keeps_to_cluster_ && reply.header().cluster_id() != cluster_)
+    status = {grpc::UNAVAILABLE, "it is of another cluster"};
+  if (status.ok()) {
+    cluster_ = reply.header().cluster_id();
+    return reply;
+  }
   current_ = (current_ + 1) % members_.size();
   bool is_full = status.error_code() == grpc::RESOURCE_EXHAUSTED;
   return fail(
@@ -91,6 +99,22 @@ Result<etcd::TxnResponse> Etcd::transact(const etcd::TxnRequest& request) {
   return call<etcd::TxnResponse>([&](Member& member, auto* context, auto* reply) {
     return member.keys->Txn(context, request, reply);
   });
+}
+
+std::map<std::string, etcd::TxnResponse> Etcd::ask_each(const etcd::TxnRequest& request) const {
+  std::map<std::string, std::future<Result<etcd::TxnResponse>>> calls;
+  for (const Member& member : members_) {
+    calls[member.address] = std::async(std::launch::async, [&] {
+      Etcd one;
+      one.members_ = {member};
+      return one.transact(request);
+    });
+  }
+  std::map<std::string, etcd::TxnResponse> answers;
+  for (auto& [address, pending] : calls) {
+    if (Result<etcd::TxnResponse> answer = pending.get()) answers[address] = *std::move(answer);
+  }
+  return answers;
 }
 
 }  // namespace pageferry::fleet

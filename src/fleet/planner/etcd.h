@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -12,7 +13,7 @@ namespace pageferry::fleet {
 namespace etcd = ::etcdserverpb;
 
 // A client of etcd, for one thread. A call takes a second at most. One that fails may still take
-// effect later, and makes the next call go to another member.
+// effect later, and makes the next call go to another member. Its copies share its connections.
 class Etcd {
  public:
   static Result<Etcd> connect(const Credentials& credentials,
@@ -28,12 +29,17 @@ class Etcd {
   Result<> revoke_lease(int64_t lease);
   Result<etcd::TxnResponse> transact(const etcd::TxnRequest& request);
 
+  // While this is set, a call fails if another cluster answers it than the last that has.
+  void keep_to_its_cluster(bool keeps) { keeps_to_cluster_ = keeps; }
+  // Asks every member at once, and returns the answers by address.
+  std::map<std::string, etcd::TxnResponse> ask_each(const etcd::TxnRequest& request) const;
+
  private:
   struct Member {
     std::string address;
     std::shared_ptr<grpc::Channel> channel;
-    std::unique_ptr<etcd::KV::Stub> keys;
-    std::unique_ptr<etcd::Lease::Stub> leases;
+    std::shared_ptr<etcd::KV::Stub> keys;
+    std::shared_ptr<etcd::Lease::Stub> leases;
   };
 
   template <typename Reply>
@@ -41,6 +47,8 @@ class Etcd {
 
   std::vector<Member> members_;
   size_t current_ = 0;
+  uint64_t cluster_ = 0;
+  bool keeps_to_cluster_ = false;
 };
 
 }  // namespace pageferry::fleet

@@ -11,6 +11,7 @@
 #include "fleet/planner/config.h"
 #include "fleet/planner/leader_lease.h"
 #include "fleet/planner/seal.h"
+#include "fleet/planner/split_watch.h"
 #include "os/thread.h"
 
 namespace pageferry::fleet {
@@ -73,6 +74,7 @@ class Leader {
   Synchronized<SealKey> key_;
   Synchronized<std::optional<SealKey>> former_key_;
   Etcd store_;
+  SplitWatch split_watch_;
   std::optional<Etcd> next_store_;  // It is still connecting.
   Instant next_store_by_;
   Instant next_complaint_;

@@ -39,12 +39,17 @@ etcd::KeyValue got(const etcd::TxnResponse& response, int index) {
 
 }  // namespace
 
+// The key is missing, or was copied from another etcd and would never expire.
+etcd::TxnRequest LeaderLease::test_for_vacancy(const std::string& cell) {
+  etcd::TxnRequest request;
+  require_lease(request, planner_key_of(cell), 0);
+  return request;
+}
+
 Result<std::optional<LeaderLease>> LeaderLease::try_take(Etcd& store, const std::string& cell,
                                                          const std::string& holder) {
   LeaderLease lease(store, cell);
-  etcd::TxnRequest request;
-  // The key is missing, or was copied from another etcd and would never expire.
-  require_lease(request, lease.planner_key_, 0);
+  etcd::TxnRequest request = test_for_vacancy(cell);
   if (!PF_TRY(store.transact(request)).succeeded()) return std::nullopt;
 
   lease.expiry_ = now() + kPlannerLease;

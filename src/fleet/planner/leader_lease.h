@@ -17,6 +17,9 @@ class LeaderLease {
   static Result<std::optional<LeaderLease>> try_take(Etcd& store, const std::string& cell,
                                                      const std::string& holder);
 
+  // A request that changes nothing, and succeeds if no planner has the lease.
+  static etcd::TxnRequest test_for_vacancy(const std::string& cell);
+
   // What etcd held when the lease was taken.
   const v1::Intent& found() const { return found_; }
   // The lease lasts at least until then, unless etcd loses its data.
@@ -31,9 +34,12 @@ class LeaderLease {
  private:
   LeaderLease(Etcd& store, const std::string& cell)
       : store_(&store),
-        planner_key_("/pageferry/" + cell + "/planner"),
+        planner_key_(planner_key_of(cell)),
         intent_key_("/pageferry/" + cell + "/intent") {}
 
+  static std::string planner_key_of(const std::string& cell) {
+    return "/pageferry/" + cell + "/planner";
+  }
   Result<> write(const v1::Intent& intent);
 
   Etcd* store_;
