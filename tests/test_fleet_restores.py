@@ -4,7 +4,6 @@ import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from fleets import CELL, SlowToConnect, fail_over, happens, start_fleet
-from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -126,7 +125,6 @@ def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):
     assert is_safe
 
 
-@known_issue("an agent reads its copy of the intent only as it starts")
 def test_a_cell_goes_on_once_its_witnesses_disks_are_mended(rig):
     plane, a, b, _ = start_fleet(rig, dict(a=[], b=[], c=[]))
     wait_until(lambda: copy_of(a).exists() and copy_of(b).exists(), "copies of the intent")
@@ -144,6 +142,4 @@ def test_a_cell_goes_on_once_its_witnesses_disks_are_mended(rig):
     wait_until(lambda: "too few of the witnesses" in doubts(plane), "the cell to stop", every=0.2)
     for state in states.values():
         state.with_name("unmounted").rename(state.with_name("volume"))
-    goes_on = happens(lambda: not doubts(plane), 5)
-    with the_known_issue():
-        assert goes_on
+    wait_until(lambda: not doubts(plane), "the cell to go on", every=0.2)

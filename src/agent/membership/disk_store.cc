@@ -84,7 +84,22 @@ bool DiskStore::post(const v1::Grant& grant) {
   return posted || note_attempt(posted);
 }
 
+// Its volume may be mounted late, and a planner that lacks witnesses sends no other.
+void DiskStore::look_for_a_copy(const std::stop_token& stop) {
+  ScopedLock lock(mutex_);
+  auto is_offered = [&]() PF_REQUIRES(mutex_) { return unwritten_.has_value(); };
+  while (copy_.version() == 0 && !offered_.wait_for(lock, stop, kRetryInterval, is_offered) &&
+         !stop.stop_requested()) {
+    v1::SealedIntent found;
+    lock.unlock();
+    bool is_there = state_file::read(copy_file_, found).has_value();
+    lock.lock();
+    if (is_there) copy_ = std::move(found);
+  }
+}
+
 void DiskStore::write_copies(std::stop_token stop) {
+  look_for_a_copy(stop);
   ScopedLock lock(mutex_);
   while (offered_.wait(lock, stop, [&]() PF_REQUIRES(mutex_) { return unwritten_.has_value(); }) &&
          !stop.stop_requested()) {

@@ -35,6 +35,7 @@ class DiskStore final : public Store {
  private:
   bool post(const v1::Grant& grant);
   bool note_attempt(const Result<>& written);
+  void look_for_a_copy(const std::stop_token& stop);
   void write_copies(std::stop_token stop);
   bool write(const std::filesystem::path& file, const google::protobuf::Message& message);
 

@@ -84,7 +84,10 @@ Result<> Uplink::listen() {
     } else {
       session_.voided = orders.number();
     }
-    if (orders.has_copy()) store_.keep_copy(orders.copy());
+    if (orders.has_copy()) {
+      store_.keep_copy(orders.copy());
+      session_.has_no_copy = false;
+    }
     if (orders.report_now()) session_.report_due = {};
     session_.obeyed = orders.number();
     session_.unanswered = 0;
@@ -92,6 +95,9 @@ Result<> Uplink::listen() {
     next_complaint_ = {};
   }
   if (std::optional<std::string> ending = call_->ending()) return fail("{}", *ending);
+  // Only a first report can show it.
+  if (session_.has_no_copy && store_.copy_version() != 0)
+    return fail("this host's copy of the intent has turned up");
   // If it was we who stalled, the planner has had nothing to answer.
   if (now() > session_.heard + kFleetSilence &&
       session_.unanswered >= kFleetSilence / kReportInterval) {
@@ -144,7 +150,10 @@ void Uplink::report() {
   report.set_granted(store_.granted());
   report.set_grant(store_.grant_number());
   report.set_disk_problem(printable(store_.problem()));
-  if (report.number() == 1) *report.mutable_copy() = store_.copy();
+  if (report.number() == 1) {
+    *report.mutable_copy() = store_.copy();
+    session_.has_no_copy = report.copy().version() == 0;
+  }
 
   session_.written[report.number()] = written;
   ++session_.unanswered;

@@ -45,6 +45,7 @@ class Uplink {
     int unanswered = 0;  // Reports since then.
     Instant report_due;
     std::string last_news;
+    bool has_no_copy = false;  // Its first report had none, and the planner has sent none.
   };
 
   Result<> listen();
