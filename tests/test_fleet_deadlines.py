@@ -30,7 +30,6 @@ def await_move(host, number):
     return sorted(host.migrations(), key=lambda move: move.started_unix_ms)[number - 1]
 
 
-@known_issue("a deadline does not cut a VM's back-off short")
 @pytest.mark.own_cores  # A planner that loses its lease forgets the back-off.
 def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
     setbacks, back_off_s = 5, 8
@@ -43,8 +42,7 @@ def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
         a.cancel(move.id)
     plane.ask("drain", "a", "--detach", "--deadline", "1ms")
     waited_s = await_move(a, setbacks + 1).started_unix_ms / 1e3 - last_setback
-    with the_known_issue():
-        assert waited_s < back_off_s - 1
+    assert waited_s < back_off_s - 1
 
 
 @known_issue("a deadline is found to be at risk too late for a busy VM")
