@@ -45,7 +45,6 @@ def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
     assert waited_s < back_off_s - 1
 
 
-@known_issue("a deadline is found to be at risk too late for a busy VM")
 def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     wire_s = 4.2
     plane, a = fleet_with_a_busy_vm(rig)
@@ -57,8 +56,7 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     plane.ask(*drain, "--deadline", "9s")
     a.wait(move.id, lambda move: move.phase != "precopy")
     left_s = deadline - time.time()
-    with the_known_issue():
-        assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
+    assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
 
 
 @known_issue("a drain waits for a link that a dead host's moves hold")
