@@ -5,8 +5,7 @@ import time
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, happens
-from known import known_issue, the_known_issue
+from fleets import CELL
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -59,7 +58,6 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
 
 
-@known_issue("a drain waits for a link that a dead host's moves hold")
 def test_a_drain_passes_over_a_host_whose_link_never_frees(rig):
     plane = ControlPlane(rig, [CELL], 1, {"big_vm": "16MiB"}, etcd_folder=rig.truths)
     where = (plane.addresses(CELL), "128MiB")
@@ -80,6 +78,4 @@ def test_a_drain_passes_over_a_host_whose_link_never_frees(rig):
 
     plane.ask("uncordon", "d")
     plane.ask("drain", "c", "--detach", "--deadline", "1ms")
-    is_drained = happens(lambda: not c.vmms.needed(), 10)
-    with the_known_issue():
-        assert is_drained, sorted(c.vmms.needed())
+    wait_until(lambda: not c.vmms.needed(), "its VMs to leave", every=0.1)

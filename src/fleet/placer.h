@@ -53,6 +53,9 @@ class Placer {
     // The VMs that are using its link.
     std::vector<std::string_view> moving;
     int big_moving = 0;
+    // Those of them that wait for a silent host, which may be for good.
+    int stuck = 0;
+    int big_stuck = 0;
   };
 
   const Room* room_of(std::string_view host) const;
@@ -66,6 +69,7 @@ class Placer {
   Placement place_one(const Host& from, const Vm& vm, Duration drain_time, Choice choice,
                       bool is_capped);
   bool is_capped(const Host& from) const;
+  bool is_jammed(const Room& room, const Vm& vm) const;
   bool has_lost_a_vm(const Room& room, const Host& from) const;
   std::string explain(const Host& from, const Vm& vm) const;
   static bool has_rival(const Room& room, const Vm& vm);
