@@ -1,11 +1,11 @@
-# A restart of the agent forgets an accepted `postcopy` of a domain
+# A restart of the agent forgot an accepted `postcopy` of a domain
 
-**Open.** No cure was tried yet.
+**Fixed.** Cost: an empty file beside the sockets until the move has ended. The order is refused if that cannot be made.
 
-Found by reading, and shown by an independent tester. `pageferry postcopy` exits with 0 while `libvirt.postcopy_command` waits for its manager. The agent restarts. Precopy crawls on, and `status` has no word of the order.
+Found by reading, and shown by an independent tester. `pageferry postcopy` exited with 0 while `libvirt.postcopy_command` waited for its manager. The agent restarted. Precopy crawled on, and `status` had no word of the order.
 
-**Cause.** `PostcopyOrders` keeps the order only in memory, and an agent that stops kills the command.
+**Cause.** `PostcopyOrders` kept the order only in memory, and an agent that stops kills the command.
 
-**What is left to try.** Keep the order with the move, where the next agent finds it, and let it lapse with that move.
+**Fix.** The file, which is named after the move, is the only record of the order. It outlasts the agent, and means nothing for any other move.
 
-**Test.** `test_an_accepted_order_of_postcopy_outlasts_a_restart` is expected to fail.
+**Test.** `test_an_accepted_order_of_postcopy_outlasts_a_restart`.

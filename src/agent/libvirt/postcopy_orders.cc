@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "agent/host/command.h"
+#include "agent/host/state_file.h"
 #include "agent/libvirt/last_words.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
@@ -16,6 +18,7 @@ namespace {
 
 using Error::Kind::kRefused;
 
+constexpr const char* kRequest = ".postcopy";
 constexpr Duration kBetweenLooks = 50ms;
 constexpr Duration kBetweenIdleLooks = 500ms;
 // A manager may act well after its command has returned, and is not to be flooded.
@@ -31,8 +34,11 @@ void end_command(const Fd& process, pid_t id) {
 }  // namespace
 
 PostcopyOrders::PostcopyOrders(Control& agent, std::vector<std::string> command,
-                               std::shared_ptr<Domains> domains)
-    : agent_(agent), command_(std::move(command)), domains_(std::move(domains)) {
+                               std::shared_ptr<Domains> domains, std::filesystem::path dir)
+    : agent_(agent),
+      command_(std::move(command)),
+      domains_(std::move(domains)),
+      dir_(std::move(dir)) {
   if (!command_.empty())
     thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
 }
@@ -58,12 +64,31 @@ Result<> PostcopyOrders::check_can_order(const v1::Migration& move) const {
 
 Result<> PostcopyOrders::ask_for(const v1::Migration& move) {
   PF_TRY(check_can_order(move));
+  PF_TRY(state_file::make_directory(dir_));
+  if (!std::ofstream(request_for(move))) return fail_errno("noting the order in {}", dir_.native());
   ScopedLock lock(mutex_);
-  Order& order = orders_[move.id()];
-  order.is_asked_for = true;
-  order.next_try = {};
+  orders_[move.id()].next_try = {};
   bell_.ring();
   return {};
+}
+
+std::filesystem::path PostcopyOrders::request_for(const v1::Migration& move) const {
+  return dir_ / (move.id() + kRequest);
+}
+
+bool PostcopyOrders::is_asked_for(const v1::Migration& move) const {
+  return ::access(request_for(move).c_str(), F_OK) == 0;
+}
+
+// A move that the agent does not know may yet come back with its VMM.
+void PostcopyOrders::drop_spent_requests() const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(dir_, error), end; file != end;
+       file.increment(error)) {
+    if (file->path().extension() != kRequest) continue;
+    Result<v1::Migration> move = agent_.status(file->path().stem().native());
+    if (move && move->phase() == v1::PHASE_ENDED) ::unlink(file->path().c_str());
+  }
 }
 
 std::string PostcopyOrders::note_for(const v1::Migration& move) {
@@ -103,6 +128,7 @@ bool PostcopyOrders::look() {
     orders_[move->id()].run = std::move(run);
   }
   drop_all_but(ids, listed);
+  if (ids.empty()) drop_spent_requests();
   return !ids.empty();
 }
 
@@ -127,7 +153,7 @@ bool PostcopyOrders::is_time_for(const v1::Migration& move) {
   }
   bool is_due =
       move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_DUE ||
-      (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_PERMITTED && order.is_asked_for);
+      (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_PERMITTED && is_asked_for(move));
   return is_due && now() >= order.next_try;
 }
 

@@ -16,8 +16,9 @@ namespace pageferry {
 // libvirt, so a command that fails or hangs leaves precopy going on. Any thread may use this.
 class PostcopyOrders {
  public:
-  PostcopyOrders(Control& agent, std::vector<std::string> command,
-                 std::shared_ptr<Domains> domains);
+  // `dir` gets a file for each move whose postcopy has been asked for, which the next agent heeds.
+  PostcopyOrders(Control& agent, std::vector<std::string> command, std::shared_ptr<Domains> domains,
+                 std::filesystem::path dir);
   ~PostcopyOrders();
 
   // An operator or a deadline wants it now. `move` is a domain's, in precopy at this source.
@@ -35,7 +36,6 @@ class PostcopyOrders {
   };
   struct Order {
     Instant made = now();
-    bool is_asked_for = false;
     std::shared_ptr<Run> run;
     std::string last_result;
     Instant next_try;
@@ -43,6 +43,9 @@ class PostcopyOrders {
   };
 
   Result<> check_can_order(const v1::Migration& move) const;
+  std::filesystem::path request_for(const v1::Migration& move) const;
+  bool is_asked_for(const v1::Migration& move) const;
+  void drop_spent_requests() const;
   void serve(const std::stop_token& stop);
   bool look();
   bool is_time_for(const v1::Migration& move);
@@ -53,6 +56,7 @@ class PostcopyOrders {
   Control& agent_;
   const std::vector<std::string> command_;
   const std::shared_ptr<Domains> domains_;
+  const std::filesystem::path dir_;
   const EventFd bell_;
   CheckedMutex mutex_;
   std::map<std::string, Order> orders_ PF_GUARDED_BY(mutex_);  // By migration.
