@@ -149,6 +149,22 @@ def test_a_command_that_hangs_gets_only_the_uuid_and_ends_with_its_move(cloud):
     domain.audit()
 
 
+def test_a_late_order_does_not_reach_the_domains_next_move(cloud):
+    order = ["env", "PATH=/usr/bin:/bin:/run/build/bin", *ORDER]
+    alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.postcopy_command": ["true"]})
+    domain = booted(cloud, memory="small", vcpus=1)
+    order = [*alpha.wrapper, *order, alpha.virsh("domuuid", "db1")]
+    (move := Move(domain, alpha, beta, "--postcopy", *CRAWL)).await_progress()
+    alpha.agent.cli("postcopy", "db1").check_returncode()
+    move.abort()
+    move.fail()
+    (move := Move(domain, alpha, beta, "--postcopy", *CRAWL)).await_progress()
+    assert subprocess.run(order).returncode == 1 and not was_ordered(alpha)
+    alpha.agent.cli("postcopy", "db1").check_returncode()
+    subprocess.run(order, check=True)
+    move.succeed()
+
+
 def test_no_command_runs_for_a_move_that_does_not_permit_postcopy(cloud):
     config = {"libvirt.postcopy_command": ["sh", "-c", f"touch {cloud.storage}/ran"]}
     alpha, beta = cloud.hosts("alpha", "beta", config=config)

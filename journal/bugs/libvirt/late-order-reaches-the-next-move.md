@@ -1,9 +1,15 @@
-# A late order of postcopy reaches the domain's next move
+# A late order of postcopy reached the domain's next move
 
-**Open.** Found by reading, and shown by an independent tester under a real systemd.
+**Partly fixed.** It still can if the last `virsh` itself is held up for the end of one move and the start of the next, or if `pageferry` does not find the agent. libvirt's order names no job, so nothing outside it can close that gap. Cost: three more short commands for each order.
 
-**How it shows.** The unit of `pageferry postcopy` is held up, the move is aborted, and another begins. The old unit puts that into postcopy in its first pass.
+Found by reading, and shown by an independent tester under a real systemd.
+
+**How it showed.** The unit of `pageferry postcopy` was held up, the move was aborted, and another began. The old unit put that into postcopy in its first pass.
 
 **Cause.** The agent kills only the `systemctl` that waits for the unit, and the unit knows only the domain's UUID.
 
-It has no test.
+**Fix.** Just before it gives the order, `order-postcopy` asks the agent whether postcopy is due for the domain's present move. `status` now also says that it is once somebody has asked for it.
+
+**What was weighed.** The move's id as a further argument would change what a site's own command gets. To stop the unit, the agent would need one more right from polkit, and would have to be running.
+
+**Test.** `test_a_late_order_does_not_reach_the_domains_next_move`.

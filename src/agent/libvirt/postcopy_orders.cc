@@ -91,6 +91,12 @@ void PostcopyOrders::drop_spent_requests() const {
   }
 }
 
+bool PostcopyOrders::is_wanted(const v1::Migration& move) {
+  ScopedLock lock(mutex_);
+  auto order = orders_.find(move.id());
+  return (order != orders_.end() && order->second.has_been_due) || is_asked_for(move);
+}
+
 std::string PostcopyOrders::note_for(const v1::Migration& move) {
   if (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_GIVEN) return "";
   if (Result<> can = check_can_order(move); !can) return can.error().message;
@@ -154,6 +160,7 @@ bool PostcopyOrders::is_time_for(const v1::Migration& move) {
   bool is_due =
       move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_DUE ||
       (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_PERMITTED && is_asked_for(move));
+  order.has_been_due |= is_due;
   return is_due && now() >= order.next_try;
 }
 

@@ -23,6 +23,8 @@ class PostcopyOrders {
 
   // An operator or a deadline wants it now. `move` is a domain's, in precopy at this source.
   Result<> ask_for(const v1::Migration& move);
+  // Whether anybody has, or the command has been run for that move.
+  bool is_wanted(const v1::Migration& move);
   // What stands between such a move and postcopy, if anything does.
   std::string note_for(const v1::Migration& move);
 
@@ -36,6 +38,7 @@ class PostcopyOrders {
   };
   struct Order {
     Instant made = now();
+    bool has_been_due = false;
     std::shared_ptr<Run> run;
     std::string last_result;
     Instant next_try;
