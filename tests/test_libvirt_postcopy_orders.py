@@ -36,17 +36,20 @@ def await_note(host, words):
     wait_until(lambda: words in host.agent.cli("status", "db1").stdout, words, every=0.1)
 
 
-def packaged_mover(cloud):
+def packaged_mover(cloud, most_seconds=600):
     """The packaged script, but for the lab's transport and storage."""
     script = (PACKAGING / "libvirt/move-domain").read_text()
     script = script.replace("qemu+ssh", "qemu+tcp").replace("--live", "--live --unsafe")
+    script = script.replace("/usr/libexec/pageferry/order-postcopy", ORDER[0])
+    script = script.replace("most_seconds=600", f"most_seconds={most_seconds}")
     (file := cloud.storage / "move-domain").write_text(script)
     run = f'PATH=$PATH:/run/build/bin exec sh {file} "$PAGEFERRY_VM:$PAGEFERRY_DESTINATION"'
     return {"libvirt.migrate_command": ["sh", "-c", run], "libvirt.postcopy_command": ORDER}
 
 
-def test_the_packaged_commands_move_a_guest_that_outruns_the_link_without_slowing_it(cloud):
-    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+@pytest.mark.parametrize("unset", [{}, {"libvirt.postcopy_command": []}], ids=["both", "one"])
+def test_the_packaged_commands_move_a_guest_that_outruns_the_link_without_slowing_it(cloud, unset):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud) | unset)
     domain = booted(cloud)
     alpha.virsh("metadata", "db1", OSINFO, "--key", "libosinfo", "--set", "<libosinfo/>")
     alpha.virsh("migrate-setmaxdowntime", "db1", 1)
@@ -57,6 +60,18 @@ def test_the_packaged_commands_move_a_guest_that_outruns_the_link_without_slowin
     assert ended.passes >= 2 and "throttle" not in said.stdout
     assert was_ordered(alpha)
     assert not any('"auto-converge","state":true' in line for line in alpha.dialogue())
+    domain.audit()
+
+
+def test_they_give_up_on_one_that_outruns_the_link_and_gets_no_postcopy(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud, most_seconds=1))
+    script = cloud.storage / "move-domain"
+    script.write_text(script.read_text().replace("most_passes=30", "most_passes=0"))
+    domain = booted(cloud, memory="private")
+    alpha.virsh("migrate-setspeed", "db1", 1)
+    said = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert said.returncode == 10 and "outruns the link" in said.stdout, said.stdout
+    assert alpha.state("db1").startswith("running") and not beta.state("db1")
     domain.audit()
 
 
