@@ -299,3 +299,31 @@ def test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_mov
     drain, rollout = operate("drain", "alpha"), operate("rollout", "status").stdout
     expected = (0, False) if end == "arrives" else (13, True)
     assert (drain.returncode, "may have lost" in rollout) == expected, drain.stdout + rollout
+
+
+@pytest.mark.parametrize("then", ["is shut down", "moves elsewhere"])
+def test_an_adopted_order_is_not_judged_by_what_follows_its_command(rig, then):
+    cue = (cloud := Cloud(rig)).storage / "cue"
+    script = f"{MIGRATE} --bandwidth 1; until [ -e {cue} ]; do sleep 0.1; done; rm {cue}; exit 1"
+    alpha, _, gamma = cloud.hosts("alpha", "beta", "gamma", config=moving_by(script))
+    domain = booted(cloud, memory="private", vcpus=1)
+    alpha.agent.cli("migrate", "db1", "--to", "beta", "--detach").check_returncode()
+    await_precopy(alpha)
+    first = alpha.agent.status("db1")
+    record = alpha.agent.config["state_dir"] / "libvirt.attempts"
+    wait_until(record.exists, "the try to be on the disk")
+    alpha.agent.kill()
+    alpha.agent.start()
+    alpha.virsh("domjobabort", "db1")
+    alpha.agent.wait("db1", lambda now: now.waiting_for == "libvirt")
+    alpha.agent.pause()
+    cue.touch()
+    wait_until(lambda: not cue.exists(), "the command to fail")
+    if then == "is shut down":
+        alpha.virsh("destroy", "db1")
+    else:
+        Move(domain, alpha, gamma, *CRAWL).await_progress()
+    alpha.agent.resume()
+    if then == "moves elsewhere":
+        assert alpha.agent.status("db1").peer == gamma.address
+    assert alpha.agent.wait(first.id).outcome == "failed"

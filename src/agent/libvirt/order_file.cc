@@ -25,13 +25,21 @@ constexpr std::string_view kProcess = ".process";
 constexpr std::string_view kSocket = ".had-socket";
 constexpr std::string_view kPaused = ".was-paused";
 constexpr std::string_view kMoved = ".moved";
+constexpr std::string_view kFailed = ".failed";
 constexpr std::string_view kEnded = ".ended";      // The order, last modified at its ending.
 constexpr std::string_view kUnknown = ".unknown";  // The same.
 constexpr std::string_view kDoubt = ".doubt";
 constexpr std::string_view kRedirected = ".redirected";
 
 constexpr const char* kWrapper =
-    R"((shift 2; exec "$@") || exit; [ -e "$1" ] || true >"$2"; exit 0)";
+    R"((shift 3; exec "$@") || { status=$?; true >"$3"; exit $status; }; )"
+    R"([ -e "$1" ] || true >"$2"; exit 0)";
+
+std::optional<int64_t> written_unix_ms(const fs::path& file) {
+  struct stat facts{};
+  if (::stat(file.c_str(), &facts) != 0) return std::nullopt;
+  return facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000;
+}
 
 // One that nobody has reaped is still in /proc.
 bool may_live(pid_t process, uint64_t born) {
@@ -67,9 +75,7 @@ std::vector<OrderFile> OrderFile::find_all(const fs::path& dir) {
     const fs::path& path = entry->path();
     file.is_unknown_ = path.extension() == kUnknown;
     bool has_ended = file.is_unknown_ || path.extension() == kEnded;
-    if (struct stat facts{}; has_ended && ::stat(path.c_str(), &facts) == 0) {
-      file.ended_unix_ms_ = facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000;
-    }
+    if (has_ended) file.ended_unix_ms_ = written_unix_ms(path);
     if ((path.extension() == kOrder || file.ended_unix_ms_) &&
         state_file::read(path, file.order_)) {
       files.push_back(std::move(file));
@@ -107,7 +113,7 @@ bool OrderFile::may_be_running() const {
 }
 
 void OrderFile::remove() const {
-  for (std::string_view extension : {kProcess, kLock, kOrder, kMoved, kSocket, kPaused})
+  for (std::string_view extension : {kProcess, kLock, kOrder, kMoved, kFailed, kSocket, kPaused})
     ::unlink(path(extension).c_str());
   assume_an_offer();
 }
@@ -144,12 +150,17 @@ void OrderFile::forget() const {
 
 std::vector<std::string> OrderFile::wrap(std::span<const std::string> command,
                                          const fs::path& domains_file) const {
-  std::vector<std::string> words{"/bin/sh", "-c", kWrapper, "sh", domains_file, path(kMoved)};
+  std::vector<std::string> words{"/bin/sh",    "-c",         kWrapper,     "sh",
+                                 domains_file, path(kMoved), path(kFailed)};
   words.insert(words.end(), command.begin(), command.end());
   return words;
 }
 
 bool OrderFile::has_succeeded() const { return ::access(path(kMoved).c_str(), F_OK) == 0; }
+
+bool OrderFile::had_failed_by(int64_t unix_ms) const {
+  return written_unix_ms(path(kFailed)).value_or(INT64_MAX) < unix_ms;
+}
 
 bool OrderFile::has_moved() const {
   return has_succeeded() && ::access(unoffered_file().c_str(), F_OK) == 0;

@@ -62,6 +62,8 @@ class OrderFile {
   std::vector<std::string> wrap(std::span<const std::string> command,
                                 const std::filesystem::path& domains_file) const;
   bool has_succeeded() const;
+  // It also notes when the command has failed. That goes with remove().
+  bool had_failed_by(int64_t unix_ms) const;
   // Whether it has, and that proves an arrival. It does not once pageferry has offered the domain:
   // libvirt is done with a paused one before the agents have handed it over.
   bool has_moved() const;

@@ -140,13 +140,17 @@ std::optional<OrderedMove::Exit> OrderedMove::exit() const {
   return Exit{"ended after the agent that started it", !file_.has_succeeded()};
 }
 
-void OrderedMove::close(const Exit& exit, OrderVerdict verdict) {
-  const Ending ending{.unix_ms = unix_ms(),
-                      .outcome = outcome_of(verdict),
-                      .reason = reason_for(verdict, exit.failure),
-                      .may_have_failed = exit.may_have_failed,
-                      .was_never_offered = file_.has_moved()};
-  ending_ = ending;
+void OrderedMove::end(const Exit& exit, OrderVerdict verdict, int64_t ended_unix_ms) {
+  ending_ = {.unix_ms = ended_unix_ms,
+             .outcome = outcome_of(verdict),
+             .reason = reason_for(verdict, exit.failure),
+             .may_have_failed = exit.may_have_failed,
+             .was_never_offered = file_.has_moved()};
+}
+
+void OrderedMove::close(const Exit& exit, OrderVerdict verdict, int64_t ended_unix_ms) {
+  end(exit, verdict, ended_unix_ms);
+  const Ending ending = ending_.value_or(Ending());
   if (ending.outcome == Outcome::kUnknown)
     return file_.keep_as_unknown(ending.unix_ms, {ending.reason, ending.may_have_failed});
   if (ending.outcome == Outcome::kCompleted && ending.was_never_offered)

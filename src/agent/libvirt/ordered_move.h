@@ -32,7 +32,6 @@ class OrderedMove {
   const std::string& id() const { return order_.id(); }
   const std::string& vm() const { return order_.vm(); }
   const OrderFile& file() const { return file_; }
-  bool was_adopted() const { return !exit_; }
   bool is_open() const { return !ending_; }
   // For one that has ended, and that the next agent need not know of.
   void forget() const { file_.forget(); }
@@ -49,7 +48,9 @@ class OrderedMove {
   };
   // Nothing while the command may be running.
   std::optional<Exit> exit() const;
-  void close(const Exit& exit, ownership::OrderVerdict verdict);
+  // close() also tells the next agent.
+  void end(const Exit& exit, ownership::OrderVerdict verdict, int64_t ended_unix_ms);
+  void close(const Exit& exit, ownership::OrderVerdict verdict, int64_t ended_unix_ms);
 
   // Whether that migration of the domain began while this was open.
   bool led_to(const v1::Migration& migration) const;

@@ -41,6 +41,12 @@ std::optional<bool> may_move_after(Outcome outcome, bool was_carried, const Sigh
 
 }  // namespace
 
+bool has_left_it_running(const Transfer& transfer) {
+  return !transfer.had_blackout &&
+         (transfer.outcome == kCancelled ||
+          (transfer.outcome == kFailed && transfer.carrier == kPageferry));
+}
+
 DomainFate fate_of(const DomainEvidence& evidence) {
   const auto& [transfer, order, now] = evidence;
   Outcome outcome = kUnknown;
@@ -61,10 +67,7 @@ OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) 
   using enum OrderVerdict;
   if (!now.is_here) return kNotYet;
   bool is_open = transfer && transfer->outcome == kNone;
-  // What becomes of a domain that a move has left running is not that move's doing.
-  bool ran_on = transfer && !transfer->had_blackout &&
-                (transfer->outcome == kCancelled ||
-                 (transfer->outcome == kFailed && transfer->carrier == kPageferry));
+  bool ran_on = transfer && has_left_it_running(*transfer);
   if (!*now.is_here && ran_on && now.has_heard_all) return kStayed;
   if (!*now.is_here) return is_open && transfer->carrier == kQemu ? kNotYet : kGone;
   if (now.state == DomainState::kLeftInPostcopy) return kLeftInPostcopy;

@@ -57,6 +57,9 @@ struct Transfer {
   bool had_blackout = false;
 };
 
+// It has ended before it paused the domain, so what becomes of that is not its doing.
+bool has_left_it_running(const Transfer& transfer);
+
 // A run of `libvirt.migrate_command`.
 struct Order {
   Outcome verdict = Outcome::kNone;  // That of judge_order(), which is given once and is kept.
