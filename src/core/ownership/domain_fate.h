@@ -43,7 +43,8 @@ struct Sighting {
   DomainState state = DomainState::kRefused;
   DomainJob job = DomainJob::kRefused;
   bool libvirtd_has_restarted = false;  // Since the move began.
-  bool has_heard_all = false;           // This agent has run since then, and so knows of every try.
+  bool has_heard_all = false;           // That QEMU has told this agent of every try.
+  bool has_run_again = false;           // That QEMU has said so, since the latest try paused it.
 };
 
 // The latest try to send the domain's memory, by the word of whoever carried it. It has completed

@@ -135,5 +135,16 @@ TEST(DomainFate, AnOrderDoesNotWaitForALibvirtdThatRefusesButDoesForQemu) {
   EXPECT_EQ(judge_order(Transfer{kQemu, kFailed}, refused), OrderVerdict::kStayed);
 }
 
+TEST(DomainFate, ADomainThatHasGoneAfterABlackoutHasStayedOnlyIfItRanAgain) {
+  for (Outcome outcome : up_to(kUnknown)) {
+    for (bool has_run_again : {false, true}) {
+      const Sighting now{.is_here = false, .has_heard_all = true, .has_run_again = has_run_again};
+      EXPECT_EQ(judge_order(
+                    Transfer{.carrier = kPageferry, .outcome = outcome, .had_blackout = true}, now),
+                has_run_again && stays(outcome) ? OrderVerdict::kStayed : OrderVerdict::kGone);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pageferry::ownership
