@@ -503,5 +503,56 @@ TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
   }
 }
 
+// A move by hand begins and is lost between two planners.
+TEST_F(Fate, NoSingleWrongClockHidesALoss) {
+  for (int kind = 0; kind < 6; ++kind) {
+    const bool is_rollout = kind % 2 == 1;
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    clock_ahead_ = 0s;
+    for (const char* host : {"a", "b"}) add_host(host, 0);
+    boot("a");
+    elect();
+    v1::RolloutPlan plan;
+    plan.set_name("june");
+    plan.set_max_out_per_cell(1);
+    plan.set_max_out_per_rack(1);
+    plan.set_max_failures(3);
+    plan.set_max_fault_p99_ms(50);
+    if (is_rollout) {
+      ASSERT_TRUE(cell_->start_rollout(plan));
+    } else {
+      drain("a");
+    }
+    pass(2s);
+    if (kind / 2 == 0) hosts_["a"].clock_ahead = -10min;
+    move_.set_vm("db");
+    move_.set_role(v1::ROLE_SOURCE);
+    move_.set_started_unix_ms((now_ + hosts_["a"].clock_ahead).time_since_epoch() / 1ms);
+    move_by_hand("b", *hosts_["a"].report.mutable_vms(0)).set_outcome(v1::OUTCOME_LOST);
+    hosts_["a"].report.clear_vms();
+    if (kind / 2 == 1) hosts_["a"].clock_ahead = 10min;
+    if (kind / 2 == 2) clock_ahead_ = -10min;
+    elect();
+    if (is_rollout) {
+      EXPECT_THAT(cell_->rollout().rollout().paused_because(), testing::HasSubstr("LOST")) << kind;
+    } else {
+      EXPECT_EQ(losses(), 1) << kind;
+    }
+  }
+}
+
+TEST_F(UnheardEnd, IsNoLossEitherIfItsSourceHasGoneDown) {
+  begin_by_qemu();
+  bool& has_arrived = start_incoming_qemu();
+  pass();
+  hosts_["a"].silent = has_arrived = true;
+  pass(10s);
+  hosts_["a"].report.mutable_facts()->set_boot_id("second");
+  crash("a");
+  EXPECT_EQ(losses(), 0);
+}
+
 }  // namespace
 }  // namespace pageferry::fleet
