@@ -186,11 +186,13 @@ bool is_stranded(const v1::Claim& claim, const Host* from, const Host* to) {
   if (from == nullptr || !from->present || has_arrived(claim, to)) return false;
   auto move = std::ranges::find_if(
       from->migrations, [&](const v1::Migration& m) { return is_it(claim, m, v1::ROLE_SOURCE); });
-  if (move == from->migrations.end() || move->phase() != v1::PHASE_POSTCOPY) return false;
+  if (move == from->migrations.end() || move->phase() != v1::PHASE_POSTCOPY ||
+      move->waiting_for().empty())
+    return false;
   if (to == nullptr || !to->present) return claim.to_is_dead();
   // The reboot alone proves nothing, since it may have come between the claim and the move.
   return claim.has_to_boot() && claim.to_boot() != digest_of_boot(to->facts) &&
-         !move->waiting_for().empty() && !to->may_have_unseen_vms() && !is_arriving(claim, to);
+         !to->may_have_unseen_vms() && !is_arriving(claim, to);
 }
 
 bool is_disowned(const v1::Migration& departure, const Host* to) {
@@ -201,6 +203,7 @@ bool is_disowned(const v1::Migration& departure, const Host* to) {
 
 bool depends_on_destination(const v1::Migration& departure, const Host* to) {
   return departure.role() == v1::ROLE_SOURCE && departure.phase() == v1::PHASE_POSTCOPY &&
+         !departure.waiting_for().empty() &&
          (to == nullptr ||
           std::ranges::count(to->completed, departure.id(), &v1::Migration::id) == 0);
 }

@@ -32,7 +32,8 @@ bool is_stranded(const v1::Claim& claim, const Host* from, const Host* to);
 // The same by the source's word, which needs no claim: the destination has answered that no VMM
 // there has this move, or may yet bring it.
 bool is_disowned(const v1::Migration& departure, const Host* to);
-// The source has handed the VM over, and the destination has not called the move completed.
+// The source has handed the VM over and waits, and the destination has not called the move
+// completed. A host that has left the cell is silent for ever, and may still take VMs.
 bool depends_on_destination(const v1::Migration& departure, const Host* to);
 // The source's word that this very move has completed, or null.
 const v1::Migration* find_completion(const v1::Claim& claim, const Host* from);

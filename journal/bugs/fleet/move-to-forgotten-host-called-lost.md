@@ -1,6 +1,6 @@
 # A sound move to a forgotten host paused a rollout
 
-**Open.** The rollout has to be resumed by hand.
+**Fixed.** Cost: the alarm for a true loss waits until the source has missed its destination, which it has long before an operator can call that dead. A cut in such a sound move still raises it.
 
 Found by an independent tester.
 
@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** The host counts as dead until it reports, which one that has left the cell never does.
 
-**Fix.** None yet. One attempt raised the alarm only while the source says that the move is waiting. `Rollout.PausesForAMoveByHandWhoseSourceWasSilentWhenItsDestinationWasCalledDead` demands it without that, so it was taken out.
+**Fix.** The alarm is raised only while the source says that the move is waiting.
 
-**Tests.** `RolloutAnswers.NorIsOneToAForgottenHostWhileItGetsOn` expects the failure.
+An earlier attempt at this was taken out, since three unit tests demanded the alarm without a wait. Their source was unlike any real one: it did not say that it waited for a destination that had been dead for seconds.
+
+**Tests.** `RolloutAnswers.NorIsOneToAForgottenHostWhileItGetsOn`.
