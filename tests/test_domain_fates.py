@@ -327,3 +327,23 @@ def test_an_adopted_order_is_not_judged_by_what_follows_its_command(rig, then):
     if then == "moves elsewhere":
         assert alpha.agent.status("db1").peer == gamma.address
     assert alpha.agent.wait(first.id).outcome == "failed"
+
+
+def test_a_failure_in_the_blackout_stands_though_the_domain_runs_and_is_then_shut_down(rig):
+    cue = (cloud := Cloud(rig)).storage / "cue"
+    script = f"{MIGRATE} --bandwidth 1; until [ -e {cue} ]; do sleep 0.1; done; exit 1"
+    alpha, beta = cloud.hosts("alpha", "beta", config=moving_by(script))
+    booted(cloud, memory="small", vcpus=1)
+    alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    alpha.agent.cli("migrate", "db1", "--to", "beta", "--detach").check_returncode()
+    await_precopy(alpha)
+    beta.signal_libvirtd(signal.SIGSTOP)
+    alpha.virsh("migrate-setspeed", "db1", FLAT_OUT)
+    alpha.agent.wait("db1", lambda now: "manager" in now.waiting_for)
+    kill(beta)
+    beta.signal_libvirtd(signal.SIGCONT)
+    runs_on(alpha)
+    assert alpha.agent.wait("db1", lambda now: now.waiting_for == "libvirt").phase == "handover"
+    alpha.virsh("destroy", "db1")
+    cue.touch()
+    assert alpha.agent.wait("db1").outcome in ("failed", "cancelled")

@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** The command had failed and the domain had gone, and that overruled the agent's own `cancelled`.
 
-**Fix.** A try that ended before the pause stands, if this agent has run since the order and so knows of every try. After a restart it is still `unknown`.
+**Fix.** A try that ended before the pause stands, if this agent has run since the order and so knows of every try. After a restart, [its QEMU has to have told the new agent](adopted-order-was-judged-late.md).
 
 **Tests.** `test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
