@@ -49,29 +49,33 @@ TEST(Domains, OnlyAMissingFolderMeansNone) {
   EXPECT_FALSE(Domains(dir.write("a file", "")).check_all_among({}));
 }
 
-// Says of any domain that it runs, and has no job.
+// Says of any domain that it has no job, and is in that state for that reason: by default, running.
 class IdleLibvirtd {
  public:
-  explicit IdleLibvirtd(const std::filesystem::path& socket)
-      : listener_(*UnixListener::open(socket, SOCK_STREAM, {})) {}
+  explicit IdleLibvirtd(const std::filesystem::path& socket, uint32_t state = 1,
+                        uint32_t reason = 1)
+      : listener_(*UnixListener::open(socket, SOCK_STREAM, {})), state_(state), reason_(reason) {}
 
  private:
   void serve(const std::stop_token& stop) const {
     constexpr uint32_t kGetState = 212;
     for (std::vector<Fd> callers; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
       if (Fd caller = listener_.accept().value_or(Fd())) callers.push_back(std::move(caller));
-      std::erase_if(callers, [](const Fd& caller) {
+      std::erase_if(callers, [this](const Fd& caller) {
         std::array<uint32_t, 64> words{};
         ssize_t bytes = ::recv(caller.get(), words.data(), sizeof words, MSG_DONTWAIT);
         if (bytes <= 0) return bytes == 0;
         words[0] = htonl(9 * sizeof(uint32_t));  // The call's own header, and two words.
-        words[7] = words[8] = htonl(ntohl(words[3]) == kGetState ? 1 : 0);
+        words[7] = htonl(ntohl(words[3]) == kGetState ? state_ : 0);
+        words[8] = htonl(ntohl(words[3]) == kGetState ? reason_ : 0);
         return ::send(caller.get(), words.data(), ntohl(words[0]), MSG_NOSIGNAL) < 0;
       });
     }
   }
 
   const UnixListener listener_;
+  const uint32_t state_;
+  const uint32_t reason_;
   std::jthread thread_{std::bind_front(&IdleLibvirtd::serve, this)};
 };
 
@@ -139,6 +143,26 @@ TEST_F(OrderedMoves, AreJudgedByWhereTheDomainIs) {
   EXPECT_EQ(ending("rm $PAGEFERRY_VM.xml").outcome(), v1::OUTCOME_COMPLETED);
   dir_.write("qemu/web.xml", "");
   EXPECT_EQ(ending("rm web.xml; false").outcome(), v1::OUTCOME_UNKNOWN);
+}
+
+TEST_F(OrderedMoves, AreRefusedForADomainThatIsStillStarting) {
+  constexpr uint32_t kPaused = 3, kForStartingUp = 11;
+  libvirtd_.emplace(dir_ / "libvirt-sock-ro", kPaused, kForStartingUp);
+  Result<v1::Migration> order = run("rm web.xml; false").migrate(request_);
+  ASSERT_FALSE(order);
+  EXPECT_THAT(order.error().message, HasSubstr("is being started"));
+}
+
+TEST_F(OrderedMoves, AreRefusedForADomainThatGoesWhileLibvirtdIsAsked) {
+  libvirtd_.reset();
+  const UnixListener silent = *UnixListener::open(dir_ / "libvirt-sock-ro", SOCK_STREAM, {});
+  std::jthread ending([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      if (Fd caller = silent.accept().value_or(Fd()))
+        std::filesystem::remove(dir_ / "qemu/web.xml");
+    }
+  });
+  EXPECT_FALSE(run("false").migrate(request_));
 }
 
 TEST_F(OrderedMoves, AreNotSaidToFailIfLibvirtdCannotBeAsked) {

@@ -32,6 +32,7 @@ constexpr uint32_t kInFailedPostcopy = 11;
 constexpr uint32_t kPaused = 3;
 constexpr uint32_t kForNoKnownReason = 0;
 constexpr uint32_t kForMigration = 2;
+constexpr uint32_t kForStartingUp = 11;
 constexpr uint32_t kForPostcopy = 12;
 constexpr uint32_t kForFailedPostcopy = 13;
 constexpr uint32_t kShuttingDown = 4;
@@ -185,6 +186,7 @@ ownership::DomainState state_in(const Result<std::string>& reply) {
   auto is = [&](uint32_t state, uint32_t reason) { return *reply == word(state) + word(reason); };
   if (is(kPaused, kForMigration) || is(kPaused, kForNoKnownReason)) return State::kPausedForMove;
   if (is(kPaused, kForPostcopy) || is(kPaused, kForFailedPostcopy)) return State::kLeftInPostcopy;
+  if (is(kPaused, kForStartingUp)) return State::kStarting;
   uint32_t state = first_word_of(*reply);
   if (is(kRunning, kInPostcopy) || is(kRunning, kInFailedPostcopy) || state < kRunning ||
       state == kShuttingDown || state == kShutOff)

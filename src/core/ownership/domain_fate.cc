@@ -75,7 +75,8 @@ OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) 
 
   // With --p2p, libvirtd carries on with a move whose virsh has died or has given up on it.
   bool is_idle = now.job == DomainJob::kNone;
-  if ((!is_idle && now.job != DomainJob::kRefused) || now.state == DomainState::kAway)
+  if ((!is_idle && now.job != DomainJob::kRefused) || now.state == DomainState::kAway ||
+      now.state == DomainState::kStarting)
     return kNotYet;
   if (is_open && (!is_idle || now.vcpus == Vcpus::kRunning)) return kNotYet;
   if (now.vcpus == Vcpus::kRunning && (is_idle || (transfer && is_a_stay(transfer->outcome))))

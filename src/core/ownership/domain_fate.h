@@ -25,6 +25,7 @@ enum class DomainState : uint8_t {
   kRefused,  // It does not let the agent ask, or its answer settles nothing.
   kRunning,
   kPaused,
+  kStarting,
   kPausedForMove,
   kLeftInPostcopy
 };
