@@ -1,0 +1,79 @@
+"""The fence's directory is on real GlusterFS, of which each host has a client of its own."""
+
+import contextlib
+import fcntl
+
+import pytest
+from gluster import Gluster
+from relay import Relay
+from rig import RigError, wait_until
+from staging import SMALL
+from support import assert_healthy
+from test_fence import end, moved, why_no_fence
+from wire import Stage
+
+pytestmark = pytest.mark.heavy
+
+
+def hosts_on(volume, rig, names):
+    for name in names:
+        host = rig.host(name)
+        host.fence = volume.mount(name)
+        host.wrapper = ["env", f"PAGEFERRY_FENCE={host.fence}"]
+        yield host
+
+
+def assert_cannot_boot(rig, vm, host):
+    with pytest.raises(RigError, match="would run twice: another VMM has locked"):
+        rig.vm(SMALL, name=vm.name).boot(host)
+
+
+def is_locked(file):
+    with contextlib.suppress(OSError), open(file, "r+b") as opened:
+        try:
+            fcntl.lockf(opened, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def test_a_vm_moves_there_and_back_and_boots_once_it_has_ended(rig):
+    a, b = hosts_on(Gluster(rig), rig, "ab")
+    (vm := rig.vm(SMALL)).boot(a)
+    moved(vm, a, b)
+    last = moved(vm, b, a)
+    assert why_no_fence(a, vm.name) == ""
+    end(last)
+    wait_until(lambda: not a.vms() and not is_locked(b.fence / vm.name), "the VM to end")
+    assert_healthy(rig.vm(SMALL, name=vm.name).boot(b))
+
+
+def test_a_boot_on_a_host_that_has_cached_the_mark_makes_the_paused_copy_stale(rig):
+    volume = Gluster(rig)
+    # A client keeps a small file for a second by default, which a busy machine would miss.
+    volume.run("gluster volume set shared performance.qr-cache-timeout 600")
+    a, b, c = hosts_on(volume, rig, "abc")
+    vm = rig.vm(SMALL)
+    end(rig.vm(SMALL, name=vm.name).boot(c))
+    wait_until(lambda: not c.vms() and not is_locked(a.fence / vm.name), "the VM to end")
+    vm.boot(a)
+    arriving = vm.expect(b)
+    (c.fence / vm.name).read_bytes()
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        move = a.migrate(vm.name, relay, precopy_passes=1).id
+        arriving.wait("loaded")
+        end(rig.vm(SMALL, name=vm.name).boot(c))
+        relay.release()
+        b.wait(move, lambda now: arriving.events("resumed") or "is stale" in now.waiting_for)
+        assert not arriving.events("resumed")
+
+
+def test_the_lock_is_taken_again_after_a_restart_of_the_server(rig):
+    a, b = hosts_on(volume := Gluster(rig), rig, "ab")
+    running = (vm := rig.vm(SMALL)).boot(a)
+    assert_cannot_boot(rig, vm, b)
+    volume.restart()
+    wait_until(lambda: is_locked(b.fence / vm.name), "the VM's lock", every=0.5)
+    assert_cannot_boot(rig, vm, b)
+    assert_healthy(running)
