@@ -20,7 +20,8 @@ def assert_no_boot(rig, move, host, why):
 
 def boot_past_the_guard(rig, move, host, name=None):
     """Without an agent, the released library lets more boots in, and notes them. An agent lets one
-    in only if it misses the notice. The test needs the fixture `released_library`."""
+    in only if it misses the notice, and the record of the departure. The test needs the fixture
+    `released_library`."""
     if name not in (None, move.vm.name):
         return rig.vm(SMALL, name=name).boot(host)
     if not host.process.alive or is_stopped(host.process):
@@ -28,6 +29,14 @@ def boot_past_the_guard(rig, move, host, name=None):
             return boot(rig, move, host)
     notice = Path(f"{host.vmm_socket}.moves/{move.id}")
     aside = notice.rename(host.directory / "notice")
+    Path(f"{host.vmm_socket}.left/{move.vm.name}").unlink(missing_ok=True)
     fresh = boot(rig, move, host)
     aside.rename(notice)
     return fresh
+
+
+def boot_on_an_operators_word(rig, move, host):
+    """The boot has to be refused without that."""
+    assert_no_boot(rig, move, host, f"abandon {move.vm.name} --not-running-elsewhere")
+    assert host.cli("abandon", move.vm.name, "--not-running-elsewhere").returncode == 0
+    return boot(rig, move, host)

@@ -6,7 +6,7 @@ from pathlib import Path
 from threading import Event
 
 import pytest
-from boots import assert_no_boot, boot
+from boots import assert_no_boot, boot, boot_on_an_operators_word
 from fake_vmm import FakeVmm
 from rig import wait_until
 from staging import Staged, restart
@@ -139,7 +139,9 @@ def test_the_notice_of_a_move_without_a_ledger_goes_when_that_is_abandoned(rig, 
         a.start()
         a.abandon(move.id)
         await_no_notice(a)
-        assert_runs_on(boot(rig, move, a))
+        # The relay keeps that news from b, where a loaded copy could still be taken over.
+        start = boot if point == "precopy" else boot_on_an_operators_word
+        assert_runs_on(start(rig, move, a))
 
 
 @pytest.mark.parametrize("agent", ["is killed", "is stopped"])

@@ -49,7 +49,8 @@ def test_a_source_whose_destination_was_called_dead_boots_it_afresh(rig, afresh)
     fail_over(plane)
     plane.ask("uncordon", "b", "--dead")
     plane.ask("uncordon", "c")
-    if afresh:  # Only a VMM that misses the move's notice does so.
+    if afresh:  # Only a VMM that misses the move's notice and record does so.
+        Path(f"{a.host.vmm_socket}.left/db").unlink()
         notices = Path(f"{a.host.vmm_socket}.moves")
         aside = notices.rename(rig.directory / "notices")
         boot_afresh(a, c)

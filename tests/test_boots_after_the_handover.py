@@ -5,9 +5,9 @@ import shutil
 import subprocess
 
 import pytest
+from boots import boot, boot_on_an_operators_word
 from counting import Counting
 from libvirt import Cloud, VirshError
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from relay import Relay
 from rig import RigError, wait_until
@@ -20,10 +20,6 @@ from test_second_attempt import await_the_question, kill
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
-
-
-def boot(rig, move, host):
-    return rig.vm(SMALL, name=move.vm.name).boot(host)
 
 
 def assert_is_refused(rig, move, why="has been handed over"):
@@ -65,7 +61,7 @@ def lose_the_ledger(move, how):
     move.a.kill_keepers()
     end(move.leaving)
     if how == "the host reboots":
-        for folder in "moves", "shown":
+        for folder in "moves", "shown", "left":
             shutil.rmtree(f"{move.a.vmm_socket}.{folder}", ignore_errors=True)
     move.a.start()
 
@@ -74,9 +70,9 @@ def lose_the_ledger(move, how):
 def test_also_once_nothing_is_left_of_the_vm_here(rig, a, b, how):
     with Staged(rig, a, b) as move:
         lose_the_ledger(move.reach("postcopy"), how)
-        assert_is_refused(rig, move, "has been handed over to b and runs there")
+        assert_is_refused(rig, move, "has moved to b and runs there")
         kill(move.arriving, b)
-        assert_runs_on(boot(rig, move, a))
+        assert_runs_on(boot_on_an_operators_word(rig, move, a))
 
 
 @pytest.mark.parametrize("destination", ["has not run it", "is down", "does not answer"])
@@ -86,7 +82,8 @@ def test_but_then_only_on_the_destinations_word(rig, a, b, destination):
         lose_the_ledger(move, "the host reboots")
         if destination != "has not run it":
             b.kill() if destination == "is down" else stall(b)
-        assert_runs_on(boot(rig, move, a))
+        start = boot if destination == "has not run it" else boot_on_an_operators_word
+        assert_runs_on(start(rig, move, a))
         if destination == "does not answer":
             b.resume()
 
@@ -103,6 +100,13 @@ def test_nor_does_libvirt_start_such_a_domain(rig):
     wait_until(lambda: "db1" not in alpha.virsh("list", "--all"), "libvirt to notice")
     with pytest.raises(VirshError, match="has been handed over"):
         alpha.virsh("create", domain.xml())
+    stall(alpha.agent)  # So it has yet to start the next keeper.
+    try:
+        alpha.agent.kill_keepers()
+        with pytest.raises(VirshError, match="has been handed over"):
+            alpha.virsh("create", domain.xml())
+    finally:
+        alpha.agent.resume()
 
 
 def test_a_refused_qemu_leaves_the_disks_to_the_vm(rig, a, b, disk):
@@ -129,7 +133,7 @@ def test_the_vm_boots_once_its_move_is_abandoned(rig, b):
         assert_is_refused(rig, move, f"abandon {move.id}")
         wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
         a.wait(move.id)
-        assert_runs_on(boot(rig, move, a))
+        assert_runs_on(boot_on_an_operators_word(rig, move, a))
 
 
 def test_or_once_the_destination_has_failed_to_run_it(rig, a, b):
@@ -163,8 +167,8 @@ def test_and_after_its_agent_has_restarted(rig, a, b):
     restart(a)
     with pytest.raises(RigError, match="has moved to b and runs there"):
         rig.vm(SMALL, name=vm.name).boot(a)
-    end(rig.vm(spec("32MiB", "4KiB"), name=vm.name).boot(a))
     kill(there, b)
+    a.forget_departure(vm.name)
     assert_runs_on(rig.vm(SMALL, name=vm.name).boot(a))
 
 
@@ -186,32 +190,3 @@ def test_and_after_a_reboot_that_came_before_the_moves_end(rig, a, b):
         move.go_on()
         wait_until(lambda: a.status(move.id).outcome == "completed", "the source to have asked")
         assert_is_refused(rig, move, "has moved to b and runs there")
-
-
-@known_issue("the source has nobody to ask")
-@pytest.mark.parametrize("then", ["the VM moves on", "the source reboots"])
-def test_and_whatever_follows_the_move(rig, a, b, then):
-    (vm := rig.vm(SMALL)).boot(a)
-    moved(vm, a, b)
-    if then == "the VM moves on":
-        moved(vm, b, rig.host("c"))
-    else:
-        a.kill()
-        shutil.rmtree(f"{a.vmm_socket}.left")
-        a.start()
-    with contextlib.suppress(RigError):
-        rig.vm(SMALL, name=vm.name).boot(a)
-    with the_known_issue():
-        assert not a.vms()
-
-
-@pytest.mark.parametrize("destination", ["has shut it down", "is down", "does not answer"])
-def test_but_not_once_the_destination_may_have_lost_the_vm(rig, a, b, destination):
-    with Staged(rig, a, b) as move:
-        move.reach("postcopy").assert_moves()
-        kill(move.arriving, b)
-        if destination != "has shut it down":
-            b.kill() if destination == "is down" else stall(b)
-        assert_runs_on(boot(rig, move, a))
-        if destination == "does not answer":
-            b.resume()

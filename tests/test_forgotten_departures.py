@@ -1,9 +1,8 @@
-"""A source refuses to boot a VM that has just left it, so long as the VM's new host answers."""
+"""A source knows where a VM went, however its move has ended."""
 
 import os
 
 import pytest
-from known import known_issue, the_known_issue
 from relay import nothing
 from rig import RigError, wait_until
 from staging import SMALL, Staged
@@ -23,19 +22,11 @@ STRANGER = 4242
 def assert_no_second_copy(rig, vm, source, running):
     """A supervisor starts the VM again, once no open move stands in its way."""
     await_no_notice(source)
-    second = None
-    try:
-        second = rig.vm(SMALL, name=vm.name).boot(source)
-    except RigError as refusal:
-        assert "would run twice" in str(refusal)
-    if second:
-        assert_runs_on(second)
+    with pytest.raises(RigError, match="would run twice.* and runs there"):
+        rig.vm(SMALL, name=vm.name).boot(source)
     assert_runs_on(running)
-    with the_known_issue():
-        assert not second, "the VM runs twice"
 
 
-@known_issue("a source that hears of the arrival after abandon notes no departure")
 def test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned(rig, a, b):
     with Staged(rig, a, b) as move:
         strand_at_the_source(move)
@@ -46,7 +37,6 @@ def test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned(rig, a, b):
         assert_no_second_copy(rig, move.vm, a, move.arriving)
 
 
-@known_issue("a destination that waits for its disk denies that the VM runs there")
 def test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded(rig, a, b):
     disk = b.config["state_dir"]
     with Staged(rig, a, b) as move:
@@ -63,7 +53,6 @@ def test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded(rig, a, b):
             b.kill()
 
 
-@known_issue("an earlier move that ends late overwrites where the VM went")
 def test_no_boot_of_a_vm_whose_earlier_move_has_ended_late(rig, a, b):
     c = rig.host("c")
     with Staged(rig, a, b) as move:

@@ -1,10 +1,13 @@
 """What pageferry.h promises a VMM about attaching."""
 
+import time
+
 import pytest
 import shims
-from known import known_issue, the_known_issue
-from rig import wait_until
+from fake_vmm import FakeVmm
+from rig import RigError, wait_until
 from staging import SMALL
+from support import assert_runs_on
 from test_second_attempt import kill
 
 pytestmark = pytest.mark.heavy
@@ -18,7 +21,6 @@ def host_that_holds(rig, name, variable):
     return host, hold
 
 
-@known_issue("an attach just after a detach is refused")
 def test_a_vmm_attaches_as_soon_as_its_detach_has_returned(rig):
     a, hold = host_that_holds(rig, "a", "HOLD_DETACH_WHILE")
     vmm = shims.c_vmm(rig, "detaching_vmm.c")(a.vmm_socket, "boot")
@@ -27,20 +29,33 @@ def test_a_vmm_attaches_as_soon_as_its_detach_has_returned(rig):
     refusal = vmm.ask("attach_again")["refusal"]
     wait_until(hold.read_text, "the agent to have read the Detach")
     hold.unlink()
-    assert not refusal or "has already attached" in refusal
-    with the_known_issue():
-        assert not refusal
+    assert not refusal
+    wait_until(lambda: [vm.state for vm in a.api.call("ListVms").vms] == ["running"], "one VM")
 
 
-@known_issue("a launch that has failed bars a boot")
-def test_a_vm_that_runs_nowhere_boots_where_its_launch_has_failed(rig, a):
+def fail_to_launch(rig, a):
     b = rig.host("b", {"launcher.command": ["/bin/false"], "launcher.timeout": "5min"})
-    vm = rig.vm(SMALL)
-    first = vm.boot(a)
+    first = (vm := rig.vm(SMALL)).boot(a)
     move = a.migrate(vm.name, b).id
     assert a.wait(move).outcome == b.wait(move).outcome == "failed"
+    time.sleep(0.01)  # The kernel tells a process's birth no more finely.
+    return b, vm, first
+
+
+def test_a_vm_that_runs_nowhere_boots_where_its_launch_has_failed(rig, a):
+    b, vm, first = fail_to_launch(rig, a)
     kill(first, a)
-    second = rig.vm(SMALL, name=vm.name).spawn(b)
-    wait_until(lambda: second.events("ready") or not second.process.alive, "the agent's verdict")
-    with the_known_issue():
-        assert second.events("ready")
+    assert_runs_on(rig.vm(SMALL, name=vm.name).boot(b))
+
+
+def test_what_a_failed_launcher_may_have_started_never_boots_the_vm(rig, a):
+    """This process is older than the failure. What follows its refusal may be a supervisor."""
+    b, vm, first = fail_to_launch(rig, a)
+    assert not FakeVmm(bytes(vm.memory), vm.name).attach(b)
+    b.kill()
+    b.start()
+    with pytest.raises(RigError, match="not-running-elsewhere"):
+        rig.vm(SMALL, name=vm.name).boot(b)
+    kill(first, a)
+    b.forget_departure(vm.name)
+    assert_runs_on(rig.vm(SMALL, name=vm.name).boot(b))

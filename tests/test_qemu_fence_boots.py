@@ -6,7 +6,6 @@ import subprocess
 import pytest
 import test_qemu_fence_stops
 from counting import Counting
-from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from test_qemu_fence import move_on
@@ -43,17 +42,28 @@ def test_under_pageferry_run(rig, a, b, qemu, directory):
     vm.await_counting()
 
 
-@known_issue("without a fence, a refused boot has already opened its disks")
-def test_nor_has_one_that_only_the_agent_refuses(rig, a, b):
+@pytest.mark.parametrize("agent", ["runs", "is down"])
+def test_nor_has_one_that_only_the_agent_refuses(rig, a, b, agent):
     image = create(rig.directory / "disk.qcow2")
     options = "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio"
     first = Counting(rig, a, QEMU, *options)
     (vm := move_on(rig, a, b, QEMU, options)).await_counting()
     assert vm.human("drive_del virtio0") == ""  # As if the storage had no locks.
     before = make_look_in_use(image)
-    assert first.start_again().wait() != 0
-    with the_known_issue():
-        assert image.read_bytes() == before
+    if agent == "is down":
+        a.kill()
+    assert first.start_again().wait() == 5
+    assert image.read_bytes() == before
+
+
+def test_nor_has_a_second_one_on_the_same_host(rig, a):
+    image = create(rig.directory / "disk.qcow2")
+    vm = Counting(rig, a, QEMU, "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio")
+    vm.await_counting()
+    assert vm.human("drive_del virtio0") == ""
+    before = make_look_in_use(image)
+    assert vm.start_again().wait() == 5
+    assert "has already attached" in vm.log.read_text() and image.read_bytes() == before
 
 
 def test_under_libvirt(rig):

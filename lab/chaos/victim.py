@@ -68,7 +68,7 @@ class Victim:
         if disk == "old":
             shutil.copytree(older, self._state)
         if disk == "damaged":
-            for file in sorted(self._state.iterdir()):
+            for file in sorted(one for one in self._state.iterdir() if one.is_file()):
                 file.write_bytes(self._damage(bytearray(file.read_bytes())))
         shutil.rmtree(older)
 

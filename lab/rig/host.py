@@ -217,6 +217,9 @@ class Host:
     def abandon(self, vm):
         return self.api.call("Abandon", id_or_vm=vm)
 
+    def forget_departure(self, vm):
+        return self.api.call("ForgetDeparture", vm=vm, not_running_elsewhere=True)
+
     def take_over(self, vm):
         return self.api.call("TakeOver", id_or_vm=vm, source_is_powered_off=True)
 

@@ -10,6 +10,7 @@ pageferry_library(agent
     host/as_shown.cc
     host/census.cc
     host/command.cc
+    host/departures.cc
     host/headroom.cc
     host/history.cc
     host/host_facts.cc
@@ -36,7 +37,6 @@ pageferry_library(agent
     migration/comparer.cc
     migration/connection.cc
     migration/debriefs.cc
-    migration/departure_note.cc
     migration/dial.cc
     migration/fillers.cc
     migration/farewells.cc
@@ -73,6 +73,7 @@ pageferry_library(agent
     arrivals.cc
     authenticator.cc
     boots.cc
+    whereabouts.cc
     descriptor_store.cc
     dispatcher.cc
     door.cc

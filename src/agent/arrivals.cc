@@ -4,6 +4,7 @@
 
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
+#include "agent/whereabouts.h"
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
 #include "core/ownership/staleness.h"
@@ -80,16 +81,13 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
 
 std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
                                                     const std::string& peer) {
+  const std::string vm(hello.vm.view());
+  if (whereabouts::is_question(hello)) return whereabouts::answer(host_, roster_, attendance_, vm);
   Result<wire::Prospect> known = prospect_for(host_, hello, peer);
   if (!known && known.error().kind == Error::Kind::kNotFound) return std::nullopt;
   if (!known) return reject(true, known.error().message);
   wire::Prospect prospect = *std::move(known);
-  auto runs_in_postcopy = [&](const auto& migration) {
-    return migration->vm_name() == hello.vm.view() &&
-           ownership::has_taken_vm_in(migration->record());
-  };
-  prospect.runs_vm |= host_.vms.is_arriving(hello.vm.view()) &&
-                      std::ranges::any_of(roster_.under_way(), runs_in_postcopy);
+  prospect.runs_vm = whereabouts::runs_here(host_, roster_, vm);
   Result<> welcome = door_.check_open_to(peer, door_.state());
   if (welcome) welcome = check_room_for(peer);
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());

@@ -12,8 +12,14 @@ namespace pageferry {
 // Acceptor's thread uses it.
 class Arrivals {
  public:
-  Arrivals(Host& host, Roster& roster, Door& door, Stores& stores, Debriefs& debriefs)
-      : host_(host), roster_(roster), door_(door), stores_(stores), debriefs_(debriefs) {}
+  Arrivals(Host& host, Roster& roster, Door& door, Attendance& attendance, Stores& stores,
+           Debriefs& debriefs)
+      : host_(host),
+        roster_(roster),
+        door_(door),
+        attendance_(attendance),
+        stores_(stores),
+        debriefs_(debriefs) {}
 
   // Hands the connection on, or else returns the answer.
   std::optional<wire::Frame> route(Greeted& greeted);
@@ -34,6 +40,7 @@ class Arrivals {
   Host& host_;
   Roster& roster_;
   Door& door_;
+  Attendance& attendance_;
   Stores& stores_;
   Debriefs& debriefs_;
   std::deque<Refusal> refusals_;  // The latest.

@@ -63,7 +63,8 @@ Result<> Authenticator::check(const VmmSession& vmm) const {
   std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));
   if (qemu) return check_is_qemu(vmm, qemu->pid);
   if (is_owner(vmm.user(), vmm.name())) return {};
-  return check_process(vmm);
+  PF_TRY(check_caller(vmm.pid(), vmm.user(), vmm.name()));
+  return check_id_is_its_own(vmm);
 }
 
 Result<Ticket> Authenticator::ticket_of(const VmmSession& vmm, const Record& migration) const {
@@ -113,18 +114,18 @@ bool Authenticator::is_owner(uid_t user, const std::string& vm) const {
   return user == 0 || user == ::geteuid() || std::ranges::any_of(config_.local.vm_owners, is_meant);
 }
 
-Result<> Authenticator::check_process(const VmmSession& vmm) const {
+Result<> Authenticator::check_caller(pid_t process, uid_t user, const std::string& vm) const {
+  if (is_owner(user, vm)) return {};
   // One that is outside our namespace has the id 0, which systemd takes to mean this process.
-  if (vmm.pid() != 0 && (PF_TRY(is_in_unit_of(vmm.pid(), vmm.name())) ||
-                         PF_TRY(launcher_.has_started(vmm.pid(), vmm.name())))) {
-    return check_id_is_its_own(vmm);
-  }
+  if (process != 0 &&
+      (PF_TRY(is_in_unit_of(process, vm)) || PF_TRY(launcher_.has_started(process, vm))))
+    return {};
   return fail(
       kRefused,
       "nothing shows that process {0} is the VMM of {1}; start it by the launcher or in the "
       "unit pageferry-vm@{1} or pageferry-incoming@{1}, or add \"{1}:{2}\" to "
       "local.vm_owners",
-      vmm.pid(), vmm.name(), vmm.user());
+      process, vm, user);
 }
 
 }  // namespace pageferry

@@ -20,6 +20,8 @@ class Authenticator {
 
   // An error of kind kRefused says that it may not. Any other says that we cannot tell.
   Result<> check(const VmmSession& vmm) const;
+  // The same for a process that has yet to become a VMM, and has no manager.
+  Result<> check_caller(pid_t process, uid_t user, const std::string& vm) const;
 
   // The ticket that the VMM has in that migration, which must be the same at both ends. A domain's
   // follows from the UUID that libvirtd has for it, so this may wait for libvirtd, and its QEMU has
@@ -40,7 +42,6 @@ class Authenticator {
 
  private:
   bool is_owner(uid_t user, const std::string& vm) const;
-  Result<> check_process(const VmmSession& vmm) const;
 
   const Config& config_;
   const Launcher& launcher_;

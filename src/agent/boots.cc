@@ -2,22 +2,86 @@
 
 #include <algorithm>
 
-#include "agent/dry_run/inquiry.h"
+#include "agent/whereabouts.h"
 #include "vmm/move_notice.h"
 
 namespace pageferry {
+
+using vmm::Departure;
 
 Result<> Boots::admit(const Vm& vm) {
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
   // A VMM that holds no lock yet has not started its VM.
   const vmm::Boot boot{socket, vm->name(), vm->presence_id(),
                        vmm::may_be_present(socket, vm->presence_id())};
-  // A move notes where the VM went before it takes its notice down, so we look the other way round.
-  PF_TRY(check_notices(boot, roster_.records()));
-  PF_TRY(check_has_not_just_left(host_, *vm));
-  PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_RUNNING));
+  const std::optional<Departure> seen = PF_TRY(look(boot, vm->pid()));
+  // The VM may have come and gone while another host was asked.
+  PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_RUNNING, [&] {
+    return boot.may_have_begun ? Result<>() : host_.departures.forget_unless_changed(boot.vm, seen);
+  }));
   take_down_void_notices(boot);
   return {};
+}
+
+Result<> Boots::check(const std::string& vm, pid_t caller) {
+  PF_TRY(look({host_.config.local.vmm_socket, vm, vmm::kNoVmmYet}, caller));
+  return host_.vms.check_has_no_twin(vm);
+}
+
+Result<> Boots::forget_departure(const std::string& vm) {
+  PF_TRY(validate_vm_name(vm));
+  const std::optional<Departure> seen = PF_TRY(host_.departures.find(vm));
+  // A move that is open may yet run the VM elsewhere.
+  if (seen && is_open(vm, seen->move)) {
+    return fail(Error::Kind::kRefused,
+                "migration {0} of {1} is still open on this host; let it end, or say `pageferry "
+                "abandon {0} --yes` first",
+                seen->move, vm);
+  }
+  return host_.departures.forget_unless_changed(vm, seen);
+}
+
+// Its VMM or keeper may have yet to attach.
+bool Boots::is_open(const std::string& vm, const std::string& move) {
+  for (const Record& record : roster_.records()) {
+    if (to_string(record.id) == move) return !has_ended(record.stage);
+  }
+  const std::filesystem::path& socket = host_.config.local.vmm_socket;
+  auto notices = vmm::move_notice::of_vm(socket, vm);
+  return !notices || std::ranges::any_of(*notices, [&](const vmm::move_notice::Notice& notice) {
+    return notice.move == move && !notice.has_ended && vmm::may_be_present(socket, notice.holder);
+  });
+}
+
+Result<std::optional<Departure>> Boots::look(const vmm::Boot& boot, pid_t caller) {
+  PF_TRY(check_notices(boot, roster_.records()));
+  if (boot.may_have_begun) return std::nullopt;
+  PF_TRY(check_is_not_expected(boot.vm, caller));
+  std::optional<Departure> left = PF_TRY(host_.departures.find(boot.vm));
+  if (left) PF_TRY(check_runs_nowhere(boot.vm, *left));
+  return left;
+}
+
+// The launcher boots the VM by mistake, and what it has started may try again at any later time.
+Result<> Boots::check_is_not_expected(const std::string& vm, pid_t caller) {
+  Result<> is_free = host_.vms.check_is_not_expected(vm, caller);
+  if (!is_free)
+    std::ignore = host_.departures.note(vm, {.peer = "another host"}, /*is_picked_up=*/true);
+  return is_free;
+}
+
+Result<> Boots::check_runs_nowhere(const std::string& vm, const Departure& left) {
+  using enum Departure::Refuses;
+  using enum whereabouts::Finding::Kind;
+  if (left.address.empty()) return vmm::refuse_as_departed(vm, "was last known on another host");
+  if (left.refuses == kAlways) {
+    return vmm::refuse_as_departed(
+        vm, fmt::format("was sent to {}, and a boot has been refused here since", left.peer));
+  }
+  auto [kind, text] = whereabouts::search(host_, vm, left);
+  if (kind == kNowhere || (kind == kUnknown && left.refuses == kIfItRuns)) return {};
+  host_.departures.make_firm(vm);
+  return vmm::refuse_as_departed(vm, text);
 }
 
 // Between two keepers, only this agent holds the copy.

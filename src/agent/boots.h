@@ -14,7 +14,18 @@ class Boots {
   // `vm` has been authenticated. It may wait for another host, for a few seconds.
   Result<> admit(const Vm& vm);
 
+  // Answers as admit() would, for an authenticated process that has yet to become the VMM.
+  Result<> check(const std::string& vm, pid_t caller);
+
+  // As that of Control.
+  Result<> forget_departure(const std::string& vm);
+
  private:
+  bool is_open(const std::string& vm, const std::string& move);
+  // Returns the record of the VM's departure, if it has one that need not keep this boot away.
+  Result<std::optional<vmm::Departure>> look(const vmm::Boot& boot, pid_t caller);
+  Result<> check_is_not_expected(const std::string& vm, pid_t caller);
+  Result<> check_runs_nowhere(const std::string& vm, const vmm::Departure& left);
   Result<> check_notices(const vmm::Boot& boot, std::span<const Record> under_way) const;
   void take_down_void_notices(const vmm::Boot& boot);
 

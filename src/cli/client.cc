@@ -57,6 +57,11 @@ OrFailure<v1::Migration> Client::abandon(const std::string& id_or_vm) {
   return call(&Stub::Abandon, ref_to(id_or_vm));
 }
 
+OrFailure<v1::ForgetDepartureResponse> Client::forget_departure(
+    const v1::ForgetDepartureRequest& request) {
+  return call(&Stub::ForgetDeparture, request);
+}
+
 OrFailure<v1::Migration> Client::take_back(const v1::TakeBackRequest& request) {
   return call(&Stub::TakeBack, request);
 }

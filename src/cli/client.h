@@ -26,6 +26,8 @@ class Client {
   OrFailure<v1::Migration> switch_over(const std::string& id_or_vm);
   OrFailure<v1::MaxRate> set_max_rate(const v1::MaxRate& request);
   OrFailure<v1::Migration> abandon(const std::string& id_or_vm);
+  OrFailure<v1::ForgetDepartureResponse> forget_departure(
+      const v1::ForgetDepartureRequest& request);
   OrFailure<v1::Migration> take_back(const v1::TakeBackRequest& request);
   OrFailure<v1::Migration> retry(const v1::RetryRequest& request);
   OrFailure<v1::Migration> take_over(const v1::TakeOverRequest& request);

@@ -39,6 +39,7 @@ struct Options {
   bool vms = false;
   bool yes = false;
   bool destination_is_powered_off = false;
+  bool not_running_elsewhere = false;
   bool not_started_elsewhere = false;
   bool source_is_powered_off = false;
   std::string output;

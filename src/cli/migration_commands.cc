@@ -28,6 +28,16 @@ ExitCode report(const Options& options, const google::protobuf::Message& answer,
   return kOk;
 }
 
+Exit forget_departure(const Options& options) {
+  Client client = client_for(options);
+  OrFailure<v1::Migration> move = client.status(options.target);
+  v1::ForgetDepartureRequest request;
+  request.set_vm(move ? move->vm() : options.target);  // The history may have dropped the move.
+  request.set_not_running_elsewhere(true);
+  return report(options, PF_TRY(client.forget_departure(request)),
+                fmt::format("This host no longer takes {} to run elsewhere.\n", request.vm()));
+}
+
 // libvirt runs a domain again only after the agents have ended its move, if it does.
 v1::Migration await_libvirt(Client& client, v1::Migration ended) {
   for (Instant deadline = now() + kTimeForLibvirt;
@@ -174,6 +184,7 @@ Exit max_rate(const Options& options) {
 }
 
 Exit abandon(const Options& options) {
+  if (options.not_running_elsewhere) return forget_departure(options);
   if (!options.yes) {
     return give_up(kUsage,
                    "abandoning {} can lose the VM, and cannot be undone. If the other host is gone "

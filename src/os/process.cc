@@ -6,9 +6,16 @@
 #include <array>
 #include <sstream>
 
+#include "base/units.h"
 #include "os/fd.h"
 
 namespace pageferry {
+
+uint64_t ticks_since_boot() {
+  timespec up{};
+  ::clock_gettime(CLOCK_BOOTTIME, &up);
+  return (up.tv_sec * 1s + up.tv_nsec * 1ns) / (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+}
 
 Result<Birth> birth_of(pid_t process) {
   // In proc_pid_stat(5) the parent is field 4, and the time of birth is field 22.

@@ -16,6 +16,7 @@ struct Birth {
   uint64_t ticks_since_boot = 0;
 };
 Result<Birth> birth_of(pid_t process);
+uint64_t ticks_since_boot();
 
 // The process that holds a POSIX lock for writing on the file, or 0 if we can see none. Only one
 // that has the file open for writing can take such a lock, and it ends with that process.

@@ -1,6 +1,10 @@
 #include "vmm/boot_guard.h"
 
+#include <thread>
+
 #include "os/reboot_notice.h"
+#include "os/wait.h"
+#include "vmm/departure.h"
 #include "vmm/move_notice.h"
 
 namespace pageferry::vmm {
@@ -9,6 +13,9 @@ namespace {
 using enum Error::Kind;
 using move_notice::Notice;
 
+// An agent needs a moment to end a move whose VMM has exited in precopy.
+constexpr Duration kEndingTime = 1s;
+
 std::unexpected<Error> refuse_as_handed_over(const std::string& vm, const Notice& notice) {
   return fail(kRefused,
               "{0} has been handed over to another host, so it would run twice; see `pageferry "
@@ -16,7 +23,23 @@ std::unexpected<Error> refuse_as_handed_over(const std::string& vm, const Notice
               vm, notice.move);
 }
 
+Result<> check_has_not_left(const std::filesystem::path& socket, const std::string& vm) {
+  std::optional<Departure> left = PF_TRY(Departure::read(Departure::folder_beside(socket), vm));
+  if (!left || left->refuses == Departure::Refuses::kIfItRuns) return {};
+  return fail(kRefused,
+              "{} would run twice if {} has it, and no agent is here to ask; start the agent first",
+              vm, left->peer);
+}
+
 }  // namespace
+
+// The way out comes first, since a long message is cut short.
+std::unexpected<Error> refuse_as_departed(const std::string& vm, std::string_view since) {
+  return fail(kRefused,
+              "{0} would run twice if it runs elsewhere; make sure that it does not, and say "
+              "`pageferry abandon {0} --not-running-elsewhere` here: it {1}",
+              vm, since);
+}
 
 std::unexpected<Error> refuse_as_twin(const std::string& vm, pid_t first) {
   return fail(
@@ -48,6 +71,19 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts) {
                 boot.vm, notice.move);
   }
   return {};
+}
+
+// An agent of the last release would give a kept copy up for a boot that is refused afterwards.
+Result<> look_before_calling(const Boot& boot) {
+  for (Instant deadline = now() + kEndingTime;; std::this_thread::sleep_for(2ms)) {
+    Result<> may_boot = check_own_boot(boot, /*was_admitted=*/true);
+    if (may_boot || may_boot.error().kind != kPending || now() >= deadline) return may_boot;
+  }
+}
+
+Result<> check_own_boot(const Boot& boot, bool was_admitted) {
+  PF_TRY(check_may_boot(boot, [&](const std::string&) { return !was_admitted; }));
+  return was_admitted ? Result<>() : check_has_not_left(boot.socket, boot.vm);
 }
 
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm) {

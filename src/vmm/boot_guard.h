@@ -10,6 +10,9 @@
 // this for each VMM that calls, and the library for itself. A refusal changes nothing.
 namespace pageferry::vmm {
 
+// For a boot whose VMM has yet to start. Zero is the holder of a notice that has none.
+inline constexpr PresenceId kNoVmmYet = UINT32_MAX;
+
 struct Boot {
   std::filesystem::path socket;
   std::string vm;
@@ -25,6 +28,13 @@ using CountsWithoutHolder = std::function<bool(const std::string& move)>;
 // only the copy of a dead VMM is in the way, which the agent may be about to give up.
 Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 
+// A VMM makes this check before it calls the agent. It may wait for a second.
+Result<> look_before_calling(const Boot& boot);
+// And this one afterwards. Without an agent's word, it also fails for a VM that has left.
+Result<> check_own_boot(const Boot& boot, bool was_admitted);
+
+// `since` says what is known of the VM that has left.
+std::unexpected<Error> refuse_as_departed(const std::string& vm, std::string_view since);
 std::unexpected<Error> refuse_as_twin(const std::string& vm, pid_t first);
 
 // For a VM with a manager, which has to be able to start it at any other time.

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "os/process.h"
+#include "vmm/socket.h"
 
 namespace pageferry::vmm::move_notice {
 namespace {
@@ -17,12 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kEnded = ":ended";
 
-// A VMM may know the socket by a link.
-fs::path directory_of(const fs::path& socket) {
-  std::error_code error;
-  fs::path real = fs::weakly_canonical(socket, error);
-  return (error ? socket : real).native() + ".moves";
-}
+fs::path directory_of(const fs::path& socket) { return path_beside(socket, ".moves"); }
 
 std::string note_beside(const fs::path& notice) { return notice.native() + ".booted"; }
 std::string handover_beside(const fs::path& notice) { return notice.native() + ".handed-over"; }
@@ -59,18 +55,22 @@ bool Notice::vmm_lives() const {
   return vmm_birth_time != 0 && birth_time_of(vmm) == vmm_birth_time;
 }
 
-Result<> post(const fs::path& socket, const std::string& move, const std::string& vm,
-              PresenceId holder, pid_t vmm, bool has_ended) {
-  const fs::path directory = directory_of(socket);
+Result<> publish(const fs::path& link, const fs::path& draft, const std::string& text) {
+  const fs::path directory = link.parent_path();
   ::mkdir(directory.c_str(), S_IRWXU);
-  const fs::path notice = directory / move, draft = notice.native() + ".new";
   ::unlink(draft.c_str());
-  const std::string text =
-      fmt::format("{} {}:{}:{}{}", vm, holder, vmm, birth_time_of(vmm), has_ended ? kEnded : "");
   if (::chmod(directory.c_str(), 0755) == 0 && make_link(text, draft) &&
-      ::rename(draft.c_str(), notice.c_str()) == 0)
+      ::rename(draft.c_str(), link.c_str()) == 0)
     return {};
   return fail_errno("making a link in {}", directory.native());
+}
+
+Result<> post(const fs::path& socket, const std::string& move, const std::string& vm,
+              PresenceId holder, pid_t vmm, bool has_ended) {
+  const fs::path notice = directory_of(socket) / move;
+  return publish(
+      notice, notice.native() + ".new",
+      fmt::format("{} {}:{}:{}{}", vm, holder, vmm, birth_time_of(vmm), has_ended ? kEnded : ""));
 }
 
 void set_handed_over(const fs::path& socket, const std::string& move, bool is_so) {

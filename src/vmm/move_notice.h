@@ -28,6 +28,10 @@ struct Notice {
   bool vmm_lives() const;
 };
 
+// Replaces a link in one step, in a directory that it makes and opens to all.
+Result<> publish(const std::filesystem::path& link, const std::filesystem::path& draft,
+                 const std::string& text);
+
 // `vmm` is the holder's process, or 0 if only a keeper is left. `holder` is 0 if nothing is.
 Result<> post(const std::filesystem::path& socket, const std::string& move, const std::string& vm,
               PresenceId holder, pid_t vmm, bool has_ended = false);

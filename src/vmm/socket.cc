@@ -78,6 +78,12 @@ Result<Fd> connect_to_agent(const std::string& path) {
   return socket;
 }
 
+std::filesystem::path path_beside(const std::filesystem::path& socket, const char* extension) {
+  std::error_code error;
+  std::filesystem::path real = std::filesystem::weakly_canonical(socket, error);
+  return (error ? socket : real).native() + extension;
+}
+
 Received receive(const Fd& socket) {
   using enum Received::Status;
   std::array<std::byte, kMaxMessageBytes> packet;

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <filesystem>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@ namespace pageferry::vmm {
 // The error is kNotFound if no agent is there, and kRefused unless it runs as root, as this user,
 // or as the owner of the socket's directory.
 Result<Fd> connect_to_agent(const std::string& path);
+
+// Of what the agent keeps beside its socket, which a VMM may know by a link.
+std::filesystem::path path_beside(const std::filesystem::path& socket, const char* extension);
 
 struct Received {
   enum class Status {

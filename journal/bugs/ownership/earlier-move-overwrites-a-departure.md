@@ -1,6 +1,6 @@
 # An earlier move that ends late overwrites where the VM went
 
-**Open.** Without a fence, the VM runs twice. No fix has been tried.
+**Fixed.** Without a fence, the VM ran twice. It has the costs of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
 
 Found by an independent tester.
 
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** `Farewells::ask` and `Migration::remember` write the note of where the VM went without looking for a later one.
 
-**Meanwhile.** Give the hosts a fence, or let no supervisor restart a VMM whose VM has moved.
+**Fix.** No ending writes [the one record of a departure](../../decisions/one-record-of-a-departure.md), and a move that is picked up after a restart leaves another move's alone.
 
-**Test.** `test_no_boot_of_a_vm_whose_earlier_move_has_ended_late` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py) is expected to fail.
+**Test.** `test_no_boot_of_a_vm_whose_earlier_move_has_ended_late` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).

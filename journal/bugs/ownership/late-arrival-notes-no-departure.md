@@ -1,6 +1,6 @@
 # A source that hears of the arrival after `abandon` boots the VM again
 
-**Open.** Without a fence, the VM runs twice. No fix has been tried.
+**Fixed.** Without a fence, the VM ran twice. It has the costs of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
 
 Found by an independent tester.
 
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** `Farewells::settle` writes no note of where the VM went, as `Farewells::ask` does.
 
-**Meanwhile.** Give the hosts a fence, or let no supervisor restart a VMM whose VM has moved.
+**Fix.** The source writes [the one record of a departure](../../decisions/one-record-of-a-departure.md) as the move begins, and `abandon` leaves it.
 
-**Test.** `test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py) is expected to fail.
+**Test.** `test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).

@@ -1,6 +1,6 @@
 # A supervisor restarts the source's VMM after the handover, and the VM runs twice
 
-**Partly fixed.** Cost: one link in `/run` at each handover, made under the core's lock. A boot within ten minutes of the VM's leaving waits up to 3 s for the destination's answer.
+**Fixed,** for a VM without a manager. Cost: one link in `/run` at each handover, made under the core's lock, and those of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
 
 Found by an independent tester. The source's VMM was killed in postcopy and started again. Both agents were up, both copies ran, and the watch exited with 0.
 QEMU's image locks did not help before the destination's resume: the fresh QEMU could write and shut down, and the old copy then ran on the changed disk.
@@ -20,11 +20,11 @@ So the agent asks the destination of such a record too, and a destination counts
 
 **Fifth bug.** An agent forgot a completed move's address when it restarted, since the history keeps that only while a move is open. A link beside the socket now has it. To keep `ask_at` in the ended record would have made an agent of 7d03e6b5, after a rollback, ask again and rewrite the ending.
 A tester then found that the link outlived a rightful boot, so the next agent turned that running VMM away while a namesake ran at the destination. Such a boot now removes it.
-By reading, that goes too far: it is also removed when the destination is only silent, and before the boot is admitted. The next agent then lets a supervisor in although the destination answers. It should go only on a clear "no", after the VMM has attached. This is open, and has no test.
+By reading, that goes too far: it is also removed when the destination is only silent, and before the boot is admitted. The next agent then lets a supervisor in although the destination answers. It should go only on a clear "no", after the VMM has attached.
 
-**What is left, and why.** Only a running agent asks, and one of 7d03e6b5 does not answer that question. Without a notice, a source cannot tell a supervisor from a failover if the destination is silent, and that cannot be fixed.
-Two more cases could be, and have a test that is expected to fail. A reboot takes the link, so the history needs a field for the address. And a destination that has sent the VM on says only that it does not run there.
-To refuse for that would stop the failover after the third host's crash, and it cannot ask on by itself, since one thread answers all its callers. So its answer has to name the next host, for the source to ask, with a limit on the hops.
-A domain is refused only until its move has ended. [The fence](../../decisions/fence.md) covers all of those, where storage is shared.
+**The rest had one cause,** and testers and a reviewer found each of them: silence, errors and time all counted as "it runs nowhere". So a boot got in after a reboot of the source, after ten minutes, with another size of memory, once the VM had moved on, while either agent was down or slow, and while the destination's VMM had yet to attach again. One silent answer also erased the note. And the next agent turned away a VMM that was already running, which only hid it.
+[The one record of a departure](../../decisions/one-record-of-a-departure.md) replaces the second, fourth and fifth cures. It does refuse the failover that the second had spared, until an operator's word.
 
-**Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py).
+**What is left.** A domain is refused only until its move has ended, since its manager also moves it unseen. It needs [the fence](../../decisions/fence.md).
+
+**Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py) and [test_departures.py](../../../tests/test_departures.py).

@@ -1,6 +1,6 @@
 # A destination that waits for its disk denies that the VM runs there
 
-**Open.** Without a fence, the VM runs twice. No fix has been tried.
+**Fixed.** Without a fence, the VM ran twice. It has the costs of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
 
 Found by an independent tester.
 
@@ -8,6 +8,6 @@ Found by an independent tester.
 
 **Cause.** Until the ending is recorded, the VMM counts as arriving though the stage is completed. Neither `VmRegistry::runs` nor `has_taken_vm_in` counts that.
 
-**Meanwhile.** Give the hosts a fence, or let no supervisor restart a VMM whose VM has moved.
+**Fix.** A VMM whose move has completed runs the VM. And [the answer](../../decisions/one-record-of-a-departure.md) has a third value, so "no" takes proof.
 
-**Test.** `test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py) is expected to fail.
+**Test.** `test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).

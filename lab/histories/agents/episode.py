@@ -170,7 +170,10 @@ class Vm:
             with open(self.world.scratch / f"{self.name}.truth", "r+b") as truth:
                 truth.write(bytes(8))  # Who runs it.
             self.guest = self.start(host, "boot")
-            return not self.guest.has("refused")
+            refusal = self.guest.has("refused")
+            if refusal and "--not-running-elsewhere" in refusal["reason"]:
+                host.ask("abandon", self.name, "--not-running-elsewhere")
+            return not refusal
 
         move.expect("boots_afresh", boot, 0.2)
         # As for the next move. The old copy must not take it.

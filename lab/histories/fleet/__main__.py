@@ -230,7 +230,7 @@ class Faults:
             self._snapshots.append(file)
         host = dice.choice(self.cell.hosts)
         with contextlib.suppress(OSError):
-            files = host.host.config["state_dir"].iterdir()
+            files = filter(Path.is_file, host.host.config["state_dir"].iterdir())
             self._old_disks[host] = {file.name: file.read_bytes() for file in files}
 
     def _planner(self, dice):
@@ -369,6 +369,17 @@ class Faults:
         return dict(host=host.name)
 
 
+def boot_afresh(host, vm):
+    """As an operator does who has seen that it runs nowhere."""
+    try:
+        host.vmms.boot(vm, "12MiB")
+    except RigError as refusal:
+        if "--not-running-elsewhere" not in str(refusal):
+            raise
+        host.host.forget_departure(vm)
+        host.vmms.boot(vm, "12MiB")
+
+
 def lose_a_vm(cell, dice):
     """A drain's move is crashed in postcopy. Whatever follows, that drain has not succeeded."""
     source = dice.choice([host for host in cell.hosts if host.vmms.needed()])
@@ -400,7 +411,7 @@ def lose_a_vm(cell, dice):
     time.sleep(dice.choice([0, 6]))
     if afresh and not any(move.vm in host.vmms.needed() for host in cell.hosts):
         (cell.rig.truths / move.vm).unlink()
-        afresh.vmms.boot(move.vm, "12MiB")
+        boot_afresh(afresh, move.vm)
     source.host.set_max_rate(0)
     time.sleep(3)
     answer = cell.order(f"drain {source.name} --deadline 15s")

@@ -163,6 +163,18 @@ class Service final : public v1::Agent::Service {
                 [&] { return control_.abandon(ref->id_or_vm()); });
   }
 
+  Status ForgetDeparture(ServerContext* call, const v1::ForgetDepartureRequest* request,
+                         v1::ForgetDepartureResponse* reply) override {
+    return obey(*call, "abandon --not-running-elsewhere " + request->vm(), reply,
+                [&]() -> Result<v1::ForgetDepartureResponse> {
+                  if (!request->not_running_elsewhere())
+                    return fail(Error::Kind::kInvalid,
+                                "make sure that the VM runs on no other host, and state so");
+                  PF_TRY(control_.forget_departure(request->vm()));
+                  return {};
+                });
+  }
+
   Status TakeOver(ServerContext* call, const v1::TakeOverRequest* request,
                   v1::Migration* reply) override {
     return obey(*call, "take-over " + request->id_or_vm(), reply, [&]() -> Result<v1::Migration> {

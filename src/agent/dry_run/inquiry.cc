@@ -3,20 +3,13 @@
 #include <map>
 
 #include "agent/host/host_facts.h"
-#include "agent/migration/departure_note.h"
 #include "agent/migration/dial.h"
-#include "agent/observing/status.h"
-#include "core/ownership/staleness.h"
-#include "os/random.h"
-#include "vmm/presence.h"
 
 namespace pageferry {
 namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 50ms;
-// The library boots its VM if it has had no answer after 10 s.
-constexpr Duration kPatienceOfABoot = 3s;
 
 Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const Rest& rest) {
   Instant deadline = now() + kPatience;
@@ -41,15 +34,11 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
     return Inquiry{*prospect, now() - asked};
   }
   const auto* reject = std::get_if<wire::Reject>(answer);
-  if (reject != nullptr) return fail("{}", reject->reason.view());
+  if (reject != nullptr) {
+    return fail(reject->for_good ? Error::Kind::kRefused : Error::Kind::kPending, "{}",
+                reject->reason.view());
+  }
   return fail("its agent sent a frame that is out of place");
-}
-
-Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
-                    const wire::Hello& hello, const Rest& rest) {
-  Endpoint endpoint = PF_TRY(locate_destination(host, record, channel));
-  Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
-  return exchange(connection, hello, rest);
 }
 
 using BytesByPageSize = std::map<uint64_t, uint64_t>;
@@ -92,40 +81,14 @@ Result<> check_room_in_files(Host& host, const VmmSession& vmm, uint64_t hole_by
   });
 }
 
-bool runs_at_destination(const Host& host, const Record& route, const VmmSession& vmm) {
-  std::span shapes = vmm.memory().shapes();
-  const wire::Hello hello{.id = draw_random<MigrationId>(),
-                          .vm = std::string_view(vmm.name()),
-                          .shapes = {shapes.begin(), shapes.end()},
-                          .purpose = wire::Purpose::kDryRun};
-  auto rest = [deadline = now() + kPatienceOfABoot](Instant) {
-    return now() < deadline ? Result<>() : fail("no answer");
-  };
-  Result<Inquiry> there = ask(host, route, Channel::kUrgent, hello, rest);
-  return there && there->prospect.runs_vm;
-}
-
-// One with other memory is another VM, whatever its name.
-std::optional<Record> route_of(const std::optional<v1::Migration>& move, const VmmSession& vmm) {
-  if (!move || move->memory_bytes() != Layout(vmm.memory().shapes()).bytes()) return {};
-  auto where = parse_host_port(move->ask_at(), 0);
-  if (!where) return {};
-  auto [address, port] = *where;
-  return Record{.id = id_in(move->id()),
-                .peer = std::string_view(move->peer()),
-                .address = std::string_view(address),
-                .urgent_port = port};
-}
-
-// While a VMM or a keeper is left, the move's notice shows whether the VM was handed over.
-std::optional<Record> find_move_without_ledger(const Host& host, const VmmSession& vmm) {
-  const std::vector moves = moves_of(vmm.name(), host.history->of_vm(vmm.name()));
-  const ownership::Move* open = ownership::find_open_departure(moves);
-  if (open == nullptr || vmm::may_be_present(host.config.local.vmm_socket, open->vmm)) return {};
-  return route_of(host.history->find(to_string(open->id)), vmm);
-}
-
 }  // namespace
+
+Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
+                    const wire::Hello& hello, const Rest& rest) {
+  Endpoint endpoint = PF_TRY(locate_destination(host, record, channel));
+  Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
+  return exchange(connection, hello, rest);
+}
 
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
                         const Traits& traits) {
@@ -146,38 +109,12 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
   return urgent;
 }
 
-Result<> check_has_not_just_left(Host& host, const VmmSession& vmm) {
-  if (vmm.incoming() || vmm.gone() || vmm.is_managed() || vmm.has_brought_ledger()) return {};
-  if (std::optional<Record> open = find_move_without_ledger(host, vmm)) {
-    if (!runs_at_destination(host, *open, vmm)) return {};
-    return fail(Error::Kind::kRefused,
-                "{0} has been handed over to {1} and runs there, so it would run twice; see "
-                "`pageferry status {2}` there, and if it cannot go on, end its VMM there first",
-                vmm.name(), open->peer.view(), to_string(open->id));
-  }
-  std::span shapes = vmm.memory().shapes();
-  std::optional<Record> move = host.departures.find(vmm.name(), shapes);
-  if (!move) move = route_of(departure_note::read(host, vmm.name()), vmm);
-  if (!move) return {};
-  if (!runs_at_destination(host, *move, vmm)) {
-    departure_note::forget(host, vmm.name());  // Or the next agent would ask about this VMM again.
-    return {};
-  }
-  departure_note::renew(host, vmm.name());
-  host.departures.note(vmm.name(), shapes, *move);
-  return fail(Error::Kind::kRefused,
-              "{} has moved to {} and runs there, so it would run twice; stop whatever restarts "
-              "it here, or give another VM another name",
-              vmm.name(), move->peer.view());
-}
-
 Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                                     const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
                                       !host.config.launcher.command.empty() &&
                                       hello.ticket == Ticket{}};
-  prospect.runs_vm = host.vms.runs(hello.vm.view());
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
   const Traits theirs = Traits::parse(hello.traits);
   Traits ours =

@@ -19,10 +19,9 @@ struct Inquiry {
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
                         const Traits& traits = {});
 
-// Fails if `vmm` would boot a VM that has lately moved from here, or whose move has lost its
-// ledger, and its destination says that it runs there: a supervisor may have restarted it. No
-// answer refuses nothing, since that host may be why the VM is being booted.
-Result<> check_has_not_just_left(Host& host, const VmmSession& vmm);
+// One such question. A rejection is an error of the kind kRefused if it is for good, or kPending.
+Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
+                    const wire::Hello& hello, const Rest& rest);
 
 // What the VM of `hello` would find on this host, as far as its VMM and its memory go. `root` is
 // where proc and sys are mounted.

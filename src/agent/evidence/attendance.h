@@ -32,6 +32,8 @@ class Attendance {
   bool has_heard_all(const Heard& heard);
   // Whether the migration `id` has to wait for a VMM that may have booted its VM.
   bool awaits_unheard_vmm(const std::string& id, const std::optional<v1::Migration>& past);
+  // Fails if a VMM that has yet to attach may have that VM.
+  Result<> check_has_heard_from(const std::string& vm);
 
   // These three wait for a few seconds after the agent's start at most, or until stop_waiting().
   void await_reattachment();
@@ -40,8 +42,6 @@ class Attendance {
   void stop_waiting() { answers_from_ = Instant(); }
 
  private:
-  Result<> check_has_heard_from(const std::string& vm);
-
   Host& host_;
   Roster& roster_;
   Census& census_;

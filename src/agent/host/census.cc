@@ -54,12 +54,6 @@ Result<std::vector<int>> numbers_in(const std::string& path) {
   return numbers;
 }
 
-uint64_t ticks_since_boot() {
-  timespec up{};
-  ::clock_gettime(CLOCK_BOOTTIME, &up);
-  return (up.tv_sec * 1s + up.tv_nsec * 1ns) / (Duration(1s) / ::sysconf(_SC_CLK_TCK));
-}
-
 // Not so in a container, nor with `hidepid`.
 bool sees_every_process() {
   constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;

@@ -1,50 +1,71 @@
 #pragma once
 
-#include <algorithm>
-#include <map>
-#include <optional>
-#include <span>
-#include <string>
-#include <vector>
+#include <functional>
+#include <set>
+#include <thread>
 
-#include "base/synchronized.h"
-#include "core/handover/ledger.h"
+#include "base/mutex.h"
 #include "os/wait.h"
+#include "vmm/departure.h"
 
 namespace pageferry {
 
-// Where VMs have lately moved to from this host. Any thread may use it.
+// Keeps the records of vmm/departure.h. The truth is beside the socket, where no disk can hold it
+// up. A copy in `state_dir` outlasts a reboot, and is tried again each second until it is written.
+// Any thread may use this, and only the constructor and save() wait for the disk.
 class Departures {
  public:
-  // A supervisor backs off to five minutes or so between its tries.
-  static constexpr Duration kLately = 10min;
+  using Departure = vmm::Departure;
 
-  void note(const std::string& vm, std::span<const RegionShape> shapes, const Record& move) {
-    latest_.with([&](Latest& latest) {
-      std::erase_if(latest, [](const auto& one) { return one.second.noted < now() - kLately; });
-      latest.insert_or_assign(vm, Entry{move, {shapes.begin(), shapes.end()}, now()});
-    });
+  // The first agent since the host's boot puts back what the disk has.
+  Departures(const std::filesystem::path& socket, const std::filesystem::path& state_dir,
+             const std::string& boot_id);
+
+  Result<std::optional<Departure>> find(const std::string& vm) const {
+    return Departure::read(folder_, vm);
   }
 
-  // One with other memory is another VM, whatever its name.
-  std::optional<Record> find(const std::string& vm, std::span<const RegionShape> shapes) {
-    return latest_.with([&](Latest& latest) -> std::optional<Record> {
-      auto found = latest.find(vm);
-      if (found == latest.end() || found->second.noted < now() - kLately) return {};
-      if (!std::ranges::equal(found->second.shapes, shapes)) return {};
-      return found->second.move;
-    });
-  }
+  // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
+  // leaves it alone.
+  Result<> note(const std::string& vm, Departure departure, bool is_picked_up);
+  // A former destination of that move has taken the VM over.
+  void redirect(const std::string& vm, const std::string& move, const std::string& peer,
+                const std::string& address);
+  // A boot has been refused for this record. A supervisor that kept
+  // trying would otherwise get in whenever the VM is restarted on its new host.
+  void make_firm(const std::string& vm);
+
+  // The VM has come back, or an operator says that it runs nowhere else.
+  Result<> forget(const std::string& vm);
+  // That move has ended, and the VM cannot have left.
+  void forget_move(const std::string& vm, const std::string& move);
+  // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.
+  Result<> forget_unless_changed(const std::string& vm, const std::optional<Departure>& seen);
+
+  // Brings the disk up to date, and returns false if that has to be tried again.
+  bool save();
 
  private:
-  struct Entry {
-    Record move;
-    std::vector<RegionShape> shapes;
-    Instant noted;
-  };
-  using Latest = std::map<std::string, Entry>;
+  using Step = std::function<void(std::optional<Departure>&)>;
 
-  Synchronized<Latest> latest_;
+  // Stores what `step` makes of the record. No other change comes in between.
+  Result<> change(const std::string& vm, const Step& step);
+  Result<> write(const std::string& name, const std::string& text) PF_REQUIRES(mutex_);
+  Result<> restore() PF_REQUIRES(disk_mutex_);
+  Result<> copy_to_disk(const std::string& vm) PF_REQUIRES(disk_mutex_);
+  void keep_saving(const std::stop_token& stop);
+
+  const std::filesystem::path folder_;
+  const std::filesystem::path on_disk_;
+  const std::string boot_;
+
+  CheckedMutex disk_mutex_;  // Taken before mutex_.
+  bool is_restored_ PF_GUARDED_BY(disk_mutex_) = false;
+  bool has_warned_ PF_GUARDED_BY(disk_mutex_) = false;
+  CheckedMutex mutex_;
+  std::set<std::string> unsaved_ PF_GUARDED_BY(mutex_);
+  EventFd bell_;
+  std::jthread saving_;
 };
 
 }  // namespace pageferry

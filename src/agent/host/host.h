@@ -97,7 +97,7 @@ struct Host {
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};
-  Departures departures;
+  Departures departures{config.local.vmm_socket, config.state_dir, boot_id};
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
   using ArrivingHoles = std::map<const VmmSession*, uint64_t>;

@@ -75,17 +75,27 @@ Result<> read(const fs::path& file, google::protobuf::Message& message) {
 }
 
 Result<> write(const fs::path& file, const google::protobuf::Message& message) {
-  std::string content = content_for(message);
-  PF_TRY(make_directory(file.parent_path()));
-
   fs::path draft = file.parent_path() / (file.extension().native().substr(1) + ".draft");
-  Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (fd) errno = ENOSPC;  // What a short write means.
+  return replace(file, draft, content_for(message), 0600);
+}
+
+Result<> replace(const fs::path& file, const fs::path& draft, std::string_view content,
+                 mode_t mode) {
+  PF_TRY(make_directory(file.parent_path()));
+  Fd fd(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, mode));
+  if (fd) ::fchmod(fd.get(), mode);  // Whatever the umask.
+  if (fd) errno = ENOSPC;            // What a short write means.
   if (!fd || ::write(fd.get(), content.data(), content.size()) != std::ssize(content) ||
       ::fsync(fd.get()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
     return fail_errno("writing {}", file.native());
   }
   return sync_directory(file.parent_path());
+}
+
+Result<> remove(const fs::path& file) {
+  if (::unlink(file.c_str()) == 0) return sync_directory(file.parent_path());
+  if (errno == ENOENT || errno == ENOTDIR) return {};
+  return fail_errno("removing {}", file.native());
 }
 
 }  // namespace pageferry::state_file

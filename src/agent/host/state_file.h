@@ -27,4 +27,11 @@ Result<> read(const std::filesystem::path& file, google::protobuf::Message& mess
 // one extension share a draft, so crashes cannot litter the directory: write one at a time.
 Result<> write(const std::filesystem::path& file, const google::protobuf::Message& message);
 
+// The same for any content. `draft` is in the same directory.
+Result<> replace(const std::filesystem::path& file, const std::filesystem::path& draft,
+                 std::string_view content, mode_t mode);
+
+// Durably, if it is there.
+Result<> remove(const std::filesystem::path& file);
+
 }  // namespace pageferry::state_file

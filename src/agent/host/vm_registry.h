@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/mutex.h"
+#include "base/synchronized.h"
 #include "pageferry/v1/agent.pb.h"
 #include "vmm/session.h"
 
@@ -31,11 +31,16 @@ class VmRegistry {
   // Maps its memory, and tells the VMM that it is admitted, before any migration can find it and
   // give it a command. Fails for a second running VM of one name, and for a second VMM that waits
   // for one. It also bounds the VMMs of one name, how much memory is mapped, and the share of one
-  // tenant.
-  Result<> admit(Vm vm, State state);
+  // tenant. `last_look` may still refuse it, and is called with the lock held.
+  Result<> admit(Vm vm, State state, const std::function<Result<>()>& last_look = {});
+  // Two of its checks of a VMM that runs a VM.
+  Result<> check_has_no_twin(const std::string& name);
+  Result<> check_is_not_expected(const std::string& name, pid_t process);
   // A launcher is starting a VMM for this VM. One that boots it anew instead would be a second
   // copy, and is refused until the time given.
   void expect(const std::string& name, Instant until);
+  // The launcher has failed, so a process that starts from now on is not its doing.
+  void note_failed_launch(const std::string& name);
   void set_state(const Vm& vm, State state);
   void remove(const Vm& vm);
 
@@ -62,7 +67,7 @@ class VmRegistry {
   // The session that this VMM had before it connected again, or null.
   Vm find_same(const VmmSession& vmm) const;
   bool is_arriving(std::string_view name);
-  bool runs(std::string_view name);
+  bool runs(std::string_view name, bool or_receives);
   size_t size() const;
   std::vector<v1::Vm> list() const;
   void close_all();
@@ -73,6 +78,12 @@ class VmRegistry {
     State state;
   };
 
+  struct Expected {
+    Instant until;
+    uint64_t born_before = UINT64_MAX;  // In ticks since the boot.
+  };
+
+  Result<> check_twin(const std::string& name, State state, pid_t process) PF_REQUIRES(mutex_);
   Result<> check_room_for(const VmmSession& vmm, State state) const PF_REQUIRES(mutex_);
   Result<> drop_impostors(std::string_view name);
   Entry* find(std::string_view name, std::initializer_list<State> states) PF_REQUIRES(mutex_);
@@ -83,7 +94,7 @@ class VmRegistry {
   const std::vector<uid_t> owners_;
   mutable CheckedMutex mutex_;
   std::vector<Entry> entries_ PF_GUARDED_BY(mutex_);
-  std::map<std::string, Instant, std::less<>> expected_ PF_GUARDED_BY(mutex_);
+  Synchronized<std::map<std::string, Expected>> expected_;
   bool closed_ PF_GUARDED_BY(mutex_) = false;
 };
 

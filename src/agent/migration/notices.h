@@ -2,9 +2,23 @@
 
 #include "agent/host/host.h"
 #include "agent/observing/status.h"
+#include "net/endpoint.h"
 #include "vmm/move_notice.h"
 
 namespace pageferry {
+
+// A manager moves its VMs unseen too, and has to be able to start them anywhere.
+inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, bool is_picked_up) {
+  using enum vmm::Departure::Refuses;
+  if (move.is_managed()) return {};
+  return host.departures.note(vm.name(),
+                              {.move = to_string(move.id),
+                               .peer = std::string(move.peer.view()),
+                               .address = join_host_port(move.address.view(), move.urgent_port),
+                               .bytes = Layout(vm.memory().shapes()).bytes(),
+                               .refuses = vm.why_no_fence() == "" ? kIfItRuns : kUnlessDenied},
+                              is_picked_up);
+}
 
 // For a migration that is not under way. Its notice would refuse boots while no agent runs.
 inline void take_down_notice_if_ended(const Host& host, const std::string& id) {

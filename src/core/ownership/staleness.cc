@@ -110,14 +110,19 @@ bool is_before_pause(const Move& saved, std::span<const Record> under_way) {
   });
 }
 
-const Move* find_open_departure(std::span<const Move> moves) {
-  auto latest = std::ranges::max_element(moves, {}, &Move::place);
-  if (latest == moves.end() || latest->role != Role::kSource || latest->has_ended()) return nullptr;
-  return &*latest;
+bool has_taken_vm_in(const Record& move) {
+  return move.role == Role::kDestination &&
+         (move.stage == Stage::kHandedOver || move.stage == Stage::kCompleted);
 }
 
-bool has_taken_vm_in(const Record& under_way) {
-  return under_way.role == Role::kDestination && under_way.stage == Stage::kHandedOver;
+bool has_brought_vm_here(const Record& move) {
+  bool was_lost_here = move.stage == Stage::kLost && move.handed_over != kNever;
+  return move.role == Role::kDestination && (move.stage == Stage::kCompleted || was_lost_here);
+}
+
+bool has_kept_vm_here(const Record& move) {
+  bool was_lost_here = move.stage == Stage::kLost && !move.may_have_told_of_pause();
+  return move.role == Role::kSource && (stays_at_source(move.stage) || was_lost_here);
 }
 
 }  // namespace pageferry::ownership

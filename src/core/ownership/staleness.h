@@ -29,10 +29,11 @@ bool is_outdated_by_boot(const Move& saved, VmmId booter, std::span<const Record
 // Only a ledger can show that a boot came before the pause, and so was of another VM.
 bool is_before_pause(const Move& saved, std::span<const Record> under_way);
 
-// For a boot on this host. The latest of the VM's `moves`, if that led away from here and has no
-// ending, or else null. Without its ledger, only its destination knows whether it was handed over.
-const Move* find_open_departure(std::span<const Move> moves);
-// Whether `under_way` has made this host the VM's owner, though memory has yet to arrive.
-bool has_taken_vm_in(const Record& under_way);
+// Whether the move has made this host the VM's owner, though memory may have yet to arrive.
+bool has_taken_vm_in(const Record& move);
+// Whether it has ended, and this destination is the last host that may have run the VM.
+bool has_brought_vm_here(const Record& move);
+// Whether it has ended, and no other host can have got the VM from this source.
+bool has_kept_vm_here(const Record& move);
 
 }  // namespace pageferry::ownership

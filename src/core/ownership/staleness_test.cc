@@ -35,14 +35,22 @@ TEST(Staleness, ButNotItsOwnVmmNorOneThatLeavesNorAnEarlierMove) {
   EXPECT_FALSE(has_run_since(copy, {.boot_is_noted = true}));
 }
 
-TEST(Staleness, ABootAsksOnlyAfterTheLatestMoveIfThatLedAwayAndIsOpen) {
-  auto asks = [](const std::vector<Move>& moves) { return find_open_departure(moves) != nullptr; };
-  EXPECT_TRUE(asks({paused(kSource)}));
-  EXPECT_TRUE(asks({later(kSource), ended(paused(kDestination), Outcome::kCompleted)}));
-  EXPECT_FALSE(asks({}));
-  EXPECT_FALSE(asks({paused(kDestination)}));
-  EXPECT_FALSE(asks({ended(paused(kSource), Outcome::kUnknown)}));
-  EXPECT_FALSE(asks({paused(kSource), later(kDestination)}));
+TEST(Staleness, OnlyAnEndingThatLeavesNoDoubtRemovesTheRecordOfADeparture) {
+  const Instant once(1s);
+  EXPECT_TRUE(has_kept_vm_here({.stage = Stage::kCancelled, .paused = once}));
+  EXPECT_TRUE(has_kept_vm_here({.stage = Stage::kLost}));
+  EXPECT_FALSE(has_kept_vm_here({.stage = Stage::kLost, .paused = once}));
+  EXPECT_FALSE(has_kept_vm_here({.stage = Stage::kCopying}));
+  EXPECT_FALSE(has_kept_vm_here(attempt_at(Stage::kFailed)));
+
+  auto handed_over = [&](Stage stage) {
+    return Record{.role = kDestination, .stage = stage, .handed_over = once};
+  };
+  EXPECT_TRUE(has_brought_vm_here(handed_over(Stage::kCompleted)));
+  EXPECT_TRUE(has_brought_vm_here(handed_over(Stage::kLost)));
+  EXPECT_FALSE(has_brought_vm_here(handed_over(Stage::kHandedOver)));
+  EXPECT_FALSE(has_brought_vm_here(handed_over(Stage::kFailed)));
+  EXPECT_FALSE(has_brought_vm_here({.role = kDestination, .stage = Stage::kLost}));
 }
 
 TEST(Staleness, ADestinationHasTheVmFromTheHandoverUnlessItIsLost) {

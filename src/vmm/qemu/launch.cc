@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "base/vm_spec.h"
 #include "vmm/qemu/hazards.h"
 
 namespace pageferry::qemu {
@@ -36,7 +35,6 @@ std::filesystem::path find_program(const std::string& name) {
 
 Result<> exec_qemu(std::vector<std::string> command, std::string name, bool incoming,
                    const std::filesystem::path& adapter) {
-  PF_TRY(validate_vm_name(name));
   PF_TRY(check_command(command));
   PF_TRY(check_adapter(adapter));
   // The adapter has to be preloaded into QEMU itself.

@@ -1,0 +1,125 @@
+#include "agent/whereabouts.h"
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "agent/dry_run/inquiry.h"
+#include "core/ownership/staleness.h"
+#include "os/random.h"
+
+namespace pageferry::whereabouts {
+namespace {
+
+using enum Finding::Kind;
+using vmm::Departure;
+
+// The library waits 10 s for its agent.
+constexpr Duration kPatience = 3s;
+constexpr Duration kBetweenQuestions = 100ms;
+constexpr size_t kMostHops = 32;
+
+// No frame has a field for the next host, so a Reject's reason has it behind this word.
+constexpr std::string_view kReferral = "sent-on";
+
+wire::Reject referral_to(const Departure& next) {
+  std::string text = fmt::format("{} {} #{} {}", kReferral, next.address, next.move, next.peer);
+  return {true, std::string_view(text)};
+}
+
+std::optional<Departure> referral_in(const Error& rejection) {
+  Departure next;
+  std::string word;
+  std::istringstream words(rejection.message);
+  words >> word >> next.address >> next.move >> std::ws;
+  if (word != kReferral || !std::getline(words, next.peer)) return {};
+  return next;
+}
+
+wire::Reject not_yet(std::string_view why) { return {false, why}; }
+
+Result<bool> ask_once(const Host& host, const std::string& vm, const Departure& to,
+                      Instant deadline) {
+  auto [address, port] = PF_TRY(parse_host_port(to.address, 0));
+  const Record route{
+      .peer = std::string_view(to.peer), .address = std::string_view(address), .urgent_port = port};
+  const wire::Hello hello{.id = draw_random<MigrationId>(),
+                          .epoch = wire::kLastEpoch,
+                          .vm = std::string_view(vm),
+                          .shapes = {{kBlockBytes, kBlockBytes}},
+                          .purpose = wire::Purpose::kDryRun};
+  auto rest = [&](Instant) { return now() < deadline ? Result<>() : fail("no answer"); };
+  return PF_TRY(ask(host, route, Channel::kUrgent, hello, rest)).prospect.runs_vm;
+}
+
+// A refusal is for good, so it does not rest on an agent that is just restarting.
+Result<bool> ask_until(const Host& host, const std::string& vm, const Departure& to,
+                       Instant deadline) {
+  for (;; std::this_thread::sleep_for(kBetweenQuestions)) {
+    Result<bool> runs = ask_once(host, vm, to, deadline);
+    if (runs || runs.error().kind == Error::Kind::kRefused || host.is_stopping ||
+        now() + 5 * kBetweenQuestions >= deadline)
+      return runs;
+  }
+}
+
+// Its VMM need not live for that.
+bool may_hold_copy(const Record& move) {
+  return !has_ended(move.stage) && (move.role == Role::kSource || move.stage >= Stage::kPaused);
+}
+
+bool has_move(Roster& roster, const std::string& vm, bool (*is_such)(const Record&)) {
+  return std::ranges::any_of(roster.under_way(), [&](const auto& migration) {
+    return migration->vm_name() == vm && is_such(migration->record());
+  });
+}
+
+}  // namespace
+
+Finding search(const Host& host, const std::string& vm, const Departure& departure) {
+  const Instant deadline = now() + kPatience;
+  std::set<std::string> followed;
+  for (Departure to = departure;;) {
+    Result<bool> runs = ask_until(host, vm, to, deadline);
+    if (runs && !*runs) return {kNowhere};
+    if (runs) return {kRuns, fmt::format("has moved to {} and runs there", to.peer)};
+    std::optional<Departure> next = referral_in(runs.error());
+    if (!next || followed.size() == kMostHops)
+      return {kUnknown, fmt::format("was sent to {}, which has not ruled that out: {}", to.peer,
+                                    runs.error().message)};
+    // A VM that was lost on its way back leaves a circle. Had it come round, that record would have
+    // gone.
+    if (!followed.insert(next->text()).second) return {kNowhere};
+    to = *next;
+  }
+}
+
+bool is_question(const wire::Hello& hello) {
+  return hello.purpose == wire::Purpose::kDryRun && hello.epoch == wire::kLastEpoch;
+}
+
+// A VM goes from an arrival to a VMM, to a move away, and to the record alone. Both of these look
+// in that order, and so find it in one place at least.
+bool runs_here(Host& host, Roster& roster, const std::string& vm) {
+  bool has_come = has_move(roster, vm, ownership::has_taken_vm_in);
+  return host.vms.runs(vm, /*or_receives=*/has_come);
+}
+
+wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const std::string& vm) {
+  const Result<> heard = attendance.check_has_heard_from(vm);
+  const bool was_coming = has_move(roster, vm, may_hold_copy);
+  if (runs_here(host, roster, vm)) return wire::Prospect{.runs_vm = true};
+  if (!heard) return not_yet(heard.error().message);
+  if (was_coming || has_move(roster, vm, may_hold_copy))
+    return not_yet("a move of it is open there");
+  Result<std::optional<Departure>> left = host.departures.find(vm);
+  if (!left) return not_yet(left.error().message);
+  const std::optional<Departure>& next = *left;
+  if (!next) return wire::Prospect{};
+  if (next->address.empty())
+    return wire::Reject{true, std::string_view("it does not know where it is")};
+  return referral_to(*next);
+}
+
+}  // namespace pageferry::whereabouts

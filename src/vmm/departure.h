@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace pageferry::vmm {
+
+// The record that a VM without a manager may run on another host. There is one for each name,
+// beside the agent's socket, and anyone can read it. It never expires. The agent keeps them, as
+// agent/host/departures.h says.
+struct Departure {
+  // When it refuses a boot.
+  enum class Refuses : uint8_t {
+    kIfItRuns,      // If another host says so. The VM has a fence for the rest.
+    kUnlessDenied,  // Unless the hosts that the VM went to say that they do not have it.
+    kAlways,        // It has refused one. Only an operator's word or the VM's return removes it.
+  };
+
+  std::string move;
+  std::string peer;
+  std::string address;  // With the port. It is empty if there is nobody to ask.
+  uint64_t bytes = 0;   // For an agent of the last release, which compares the VM's size.
+  Refuses refuses = Refuses::kAlways;
+
+  bool operator==(const Departure&) const = default;
+
+  std::string text() const;
+  // A text that is damaged stands for a VM that may be anywhere.
+  static Departure parse(const std::string& text);
+
+  static std::filesystem::path folder_beside(const std::filesystem::path& socket);
+  // Returns nothing only if there is no such record.
+  static Result<std::optional<Departure>> read(const std::filesystem::path& folder,
+                                               const std::string& vm);
+};
+
+}  // namespace pageferry::vmm

@@ -1,0 +1,217 @@
+"""A host that has sent a VM away boots it only on another host's word, or an operator's."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from boots import assert_no_boot, boot, boot_on_an_operators_word
+from released import BOTH_WAYS, ROOT, install, taken_from
+from rig import RigError, wait_until
+from staging import SMALL, Staged
+from support import assert_runs_on, spec
+from test_boot_guard import await_no_notice
+from test_fence import end, moved, why_no_fence
+from test_last_word import stall
+
+pytestmark = pytest.mark.heavy
+
+
+class Trip:
+    """A VM that is booted on the first host, and moves to each of the others."""
+
+    def __init__(self, rig, *hosts):
+        self.vm = rig.vm(SMALL)
+        self.vmm = self.vm.boot(hosts[0])
+        for source, destination in zip(hosts, hosts[1:]):
+            why_no_fence(source, self.vm.name)
+            self.vmm = moved(self.vm, source, destination)
+            await_no_notice(source)
+
+
+def records_of(host):
+    return Path(f"{host.vmm_socket}.left")
+
+
+def lose_power(host):
+    host.kill()
+    for folder in "moves", "shown", "left":
+        shutil.rmtree(f"{host.vmm_socket}.{folder}", ignore_errors=True)
+
+
+@pytest.mark.parametrize(
+    "route, at", [("ab", "a"), ("aba", "a"), ("aba", "b"), ("abc", "a"), ("abca", "b")]
+)
+def test_a_shutdown_and_a_boot_need_no_word(rig, route, at):
+    hosts = {name: rig.host(name) for name in sorted(set(route))}
+    trip = Trip(rig, *map(hosts.get, route))
+    end(trip.vmm)
+    end(boot(rig, trip, hosts[at]))
+    wait_until(lambda: not list(hosts[at].config["state_dir"].glob("left/vm*")), "the disk")
+    for host in hosts.values():
+        lose_power(host)
+    hosts[at].start()
+    assert_runs_on(boot(rig, trip, hosts[at]))
+
+
+def test_nor_after_a_move_that_was_cancelled(rig, a, b):
+    with Staged(rig, a, b) as move:
+        a.cancel(move.reach("loaded").id)
+        move.assert_stays("cancelled")
+        a.kill(), b.kill(), end(move.leaving)
+        assert_runs_on(boot(rig, move, a))
+
+
+@pytest.mark.parametrize("agent", ["runs", "is down"])
+def test_nor_does_the_failover_of_a_vm_with_a_fence(rig, monkeypatch, agent):
+    (fence := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    trip = Trip(rig, a := rig.host("a"), b := rig.host("b"))
+    assert_no_boot(rig, trip, a, "would run twice")
+    b.kill(), end(trip.vmm)
+    if agent == "is down":
+        a.kill()
+    assert_runs_on(boot(rig, trip, a))
+
+
+def test_no_boot_once_the_vm_has_moved_on(rig, a, b):
+    assert_no_boot(rig, Trip(rig, a, b, rig.host("c")), a, "has moved to c and runs there")
+
+
+@pytest.mark.parametrize("after", ["a reboot", "a day", "a bad disk and a reboot"])
+def test_nor_whatever_the_source_goes_through(rig, a, b, after):
+    copies = a.config["state_dir"] / "left"
+    if "bad disk" in after:
+        copies.touch()
+    trip = Trip(rig, a, b)
+    if "bad disk" in after:
+        copies.unlink()
+        wait_until((copies / trip.vm.name).exists, "the copy")
+    if "reboot" in after:
+        lose_power(a)
+    else:
+        a.kill()
+        os.utime(records_of(a) / trip.vm.name, (0, 0), follow_symlinks=False)
+    a.start()
+    assert_no_boot(rig, trip, a, "has moved to b and runs there")
+
+
+def test_nor_after_a_reboot_before_the_agent_has_started(rig, a, b):
+    trip, root = Trip(rig, a, b), rig.directory / "root"
+    lose_power(a)
+    shutil.copytree(a.config["state_dir"], root / "var/lib/pageferry")
+    lines = (ROOT / "packaging/debian/pageferry-agent.tmpfiles").read_text()
+    subprocess.run(
+        ["systemd-tmpfiles", "--create", "--boot", f"--root={root}", "--prefix=/run", "-"],
+        input=lines.replace("pageferry pageferry", f"{os.getuid()} {os.getgid()}").encode(),
+        check=True,
+    )
+    (root / "run/pageferry/vmm.sock.left").rename(records_of(a))
+    assert_no_boot(rig, trip, a, "no agent is here to ask")
+    a.start()
+    end(trip.vmm)
+    assert_runs_on(boot(rig, trip, a))
+
+
+def test_nor_with_other_memory(rig, a, b):
+    name = Trip(rig, a, b).vm.name
+    with pytest.raises(RigError, match="has moved to b and runs there"):
+        rig.vm(spec("32MiB", "4KiB"), name=name).boot(a)
+
+
+@pytest.mark.parametrize("destination", ["is down", "does not answer", "has yet to hear its VMM"])
+def test_silence_is_no_denial(rig, a, b, destination):
+    trip = Trip(rig, a, b)
+    stall(trip.vmm)
+    stall(b) if destination == "does not answer" else b.kill()
+    if destination == "has yet to hear its VMM":
+        b.start()
+    assert_no_boot(rig, trip, a, "was sent to b, which has not ruled that out")
+    b.kill(), end(trip.vmm)
+    assert_runs_on(boot_on_an_operators_word(rig, trip, a))
+
+
+def test_a_supervisor_does_not_get_in_while_the_vm_is_restarted_at_its_destination(rig, a, b):
+    trip = Trip(rig, a, b)
+    assert_no_boot(rig, trip, a, "runs there")
+    a.kill(), a.start(), end(trip.vmm)
+    assert_no_boot(rig, trip, a, "a boot has been refused here since")
+    vm = rig.vm(SMALL, name=trip.vm.name)
+    vm.boot(b)
+    end(moved(vm, b, a))
+    assert_runs_on(boot(rig, trip, a))
+
+
+def test_a_copy_that_could_be_taken_over_is_no_denial(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        lose_power(a), a.kill_keepers(), end(move.leaving)
+        a.start()
+        assert_no_boot(rig, move, a, "a move of it is open there")
+
+
+def test_a_vm_that_was_lost_on_its_way_back_boots(rig, a, b):
+    """Each host names the other."""
+    end((trip := Trip(rig, a, b)).vmm)
+    way_back = f"0 {a.endpoint.address}:{a.endpoint.urgent_port} a\nask 0123456789abcdef"
+    (records_of(b) / trip.vm.name).symlink_to(way_back)
+    assert_runs_on(boot(rig, trip, a))
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "cut short"])
+def test_a_record_that_is_damaged_refuses(rig, a, b, damage):
+    trip = Trip(rig, a, b)
+    lose_power(a)
+    copy = a.config["state_dir"] / "left" / trip.vm.name
+    copy.write_bytes(bytes(40) if damage == "zeroed" else copy.read_bytes().splitlines()[0])
+    a.start(), end(trip.vmm)
+    assert_runs_on(boot_on_an_operators_word(rig, trip, a))
+
+
+def test_the_word_is_refused_while_the_move_is_open(rig, a, b):
+    with Staged(rig, a, b) as move:
+        refusal = a.cli("abandon", move.reach("precopy").id, "--not-running-elsewhere")
+        assert refusal.returncode == 5 and "is still open" in refusal.stderr
+        move.assert_moves()
+        assert_no_boot(rig, move, a, "would run twice")
+
+
+def test_a_vmm_that_has_booted_unasked_is_listed_all_the_same(rig, a, b, programs):
+    """To turn it away would not stop it, and would only hide it."""
+    trip = Trip(rig, a, b)
+    a.kill()
+    with taken_from(rig, programs["released"]):
+        twin = boot(rig, trip, a)
+    a.start()
+    wait_until(lambda: trip.vm.name in a.vms(), "it to attach")
+    end(twin)
+    assert_no_boot(rig, trip, a, "runs there")
+
+
+@pytest.mark.parametrize("library", ["today", "released"])
+@BOTH_WAYS
+def test_beside_the_last_release(rig, programs, ages, library):
+    hosts = []
+    for name, age in zip("ab", ages):
+        with taken_from(rig, programs[age]):
+            hosts.append(rig.host(name))
+    a, b = hosts
+    with taken_from(rig, programs[library]):
+        for route in (a, b), (a, b, a):
+            end((trip := Trip(rig, *route)).vmm)
+            end(boot(rig, trip, a))
+        assert_no_boot(rig, Trip(rig, a, b), a, "has moved to b and runs there")
+
+
+@BOTH_WAYS
+def test_an_upgrade_or_a_rollback_forgets_nothing(rig, b, programs, ages):
+    with taken_from(rig, programs[ages[0]]):
+        a = rig.host("a")
+    end((back := Trip(rig, a, b, a)).vmm)
+    away = Trip(rig, a, b)
+    install(a, programs[ages[1]])
+    end(boot(rig, back, a))
+    a.start()
+    end(boot(rig, back, a))
+    assert_no_boot(rig, away, a, "has moved to b and runs there")
