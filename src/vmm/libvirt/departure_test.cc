@@ -609,6 +609,16 @@ TEST_F(Leaving, AContThatWaitedForLibvirtsJobIsDroppedIfTheDestinationWasFirst) 
   EXPECT_THAT(to_qemu, ElementsAre("quit"));
 }
 
+TEST_F(Leaving, LibvirtsContRunsAWholeVmThatComesBackAfterTheHandover) {
+  run_to_offer();
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER);
+  command("cont");
+  agent_says(PAGEFERRY_PHASE_FAILING);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_qemu, ElementsAre("cont"));
+}
+
 TEST_F(Leaving, IfTheDestinationWasFirstTheResumeFailsAndThisCopyExitsOnceItIsNotNeeded) {
   run_to_offer();
   set_capabilities({});
