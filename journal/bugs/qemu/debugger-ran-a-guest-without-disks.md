@@ -12,6 +12,6 @@ Found by an independent tester.
 
 The search for the same mistake found two more.
 - A `continue` while QEMU wrote the state overtook the thread that saves, which then aborted QEMU. Such a start now cancels the save, and lets that thread end first.
-- At a destination that still waited, a `continue` ran vCPUs on the memory that was arriving. Under `pageferry run` that now ends the waiting QEMU, as it did during the load, and the VM stays at its source. Under libvirt that is still so only during the load.
+- At a destination that still waited, a `continue` ran vCPUs on the memory that was arriving. Under `pageferry run` that now ends the waiting QEMU, as it did during the load, and the VM stays at its source. Under libvirt that is so once the agents have begun, since until then QEMU's own migration may come instead: `test_a_debugger_cannot_run_a_domain_that_is_arriving`.
 
 **Tests.** `test_a_debuggers_continue_in_the_pause_waits_for_the_disks`, `test_nor_does_one_overtake_the_thread_that_saves`, `test_a_debugger_cannot_run_a_destination_that_waits`.

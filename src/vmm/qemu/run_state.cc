@@ -93,7 +93,9 @@ Result<> RunState::settle_locked() {
     set_(number_of("finish-migrate"));  // QEMU allows no direct step.
     set_(number_of("paused"));
   }
-  return block_layer::activate();
+  PF_TRY(block_layer::activate());
+  on_disks_();
+  return {};
 }
 
 }  // namespace pageferry::qemu

@@ -12,7 +12,9 @@ namespace pageferry::qemu {
 // can fail takes QEMU's big lock.
 class RunState {
  public:
-  explicit RunState(const Exports& qemu) : qemu_(qemu) {}
+  // `on_disks` is called with the big lock, whenever the disks have been taken.
+  RunState(const Exports& qemu, std::function<void()> on_disks)
+      : qemu_(qemu), on_disks_(std::move(on_disks)) {}
 
   Result<> install();
   // QEMU calls it whenever it starts the VM. This takes the big lock.
@@ -56,6 +58,7 @@ class RunState {
   void (*on_migration_step_)(Notifier*) = exported<void(Notifier*)>("precopy_add_notifier");
 
   const Exports& qemu_;
+  const std::function<void()> on_disks_;
   std::function<void()> on_start_;
   std::function<void(bool)> on_shutdown_;
   Notifier shutdown_;

@@ -1,0 +1,15 @@
+# A destination that never got the VM erased its firmware's variables
+
+**Fixed.** Cost: none. The same write comes later.
+
+Found by an independent tester.
+
+**How it showed.** The file of a `uefi-vars-x64` device was on shared storage. The destination stalled, the move failed, and the guest set a variable. The destination then loaded the old state, and wrote that over the file.
+
+**Cause.** The device saves its file as it is loaded, outside the block layer and so without waiting for the handover.
+
+**Fix.** During the load [it has a memfd in that file's place](../../../src/vmm/qemu/firmware_variables.cc), which is copied when the disks are taken.
+
+**Seen on the way.** After a move, QEMU 10.0 refused to set a variable, for lack of room. By its source it neither migrates nor clears a variable's `digest_size`, so its own migration should do the same. That was not tried, and is not mended.
+
+**Test.** `test_a_file_of_variables_is_written_only_after_the_handover`.

@@ -1,0 +1,13 @@
+# A VM that moved paused lost its firmware's variables
+
+**Fixed.** Cost: the destination writes each writable flash once more, within the blackout. That was not timed.
+
+Found by an independent tester. QEMU's own migration has it too.
+
+**How it showed.** Each host had its own file for the flash, as libvirt's default is. The VM moved paused, and was then powered off. The destination's file was still the template, without boot entries or keys.
+
+**Cause.** QEMU writes a flash that it has loaded only when the VM next starts.
+
+**Fix.** [The adapter writes it](../../../src/vmm/qemu/firmware_variables.cc) as it takes the disks. A VM that has `ARRIVED STOPPED` has not taken them, and gets this when it does.
+
+**Test.** `test_a_vm_that_moves_paused_and_never_runs_again_keeps_its_flash`.
