@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "vmm/qemu/gate.h"
 #include "vmm/qemu/safety.h"
+#include "vmm/qemu/yank_guard.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -56,6 +57,7 @@ Result<> RunCommands::install() {
       [](void* monitor, const void* arguments) {
         (installed->admits_stop() ? installed->human_stop_ : refuse_human)(monitor, arguments);
       }));
+  spare_own_monitors(find_command_(qmp_commands_, "yank"));
   if (on_plug_) PF_TRY(call_after_plugs([] { installed->on_plug_(); }));
   if (!others_) return {};
   PF_TRY(watch_for_swaps());
