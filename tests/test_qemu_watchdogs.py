@@ -70,3 +70,29 @@ def test_a_watchdog_stands_still_until_all_memory_has_arrived(rig, a, b, qemu, k
         assert a.wait("db1").outcome == b.wait("db1").outcome == "completed"
     assert arriving.monitor.time_of("WATCHDOG") > released + TIMEOUT_S - 1
     assert arriving.process.wait() == 0
+
+
+def tell_the_bmc(vm, *message):
+    data, control = 0xCA2, 0xCA3
+    vm.qtest("outb", control, 0x61)
+    for byte in (0x18, *message[:-1]):
+        vm.qtest("outb", data, byte)
+    vm.qtest("outb", control, 0x62)
+    vm.qtest("outb", data, message[-1])
+
+
+def test_so_does_a_bmcs_that_the_guest_has_served_once_more(rig, a, b, qemu):
+    options = "-device ipmi-bmc-sim,id=bmc -device isa-ipmi-kcs,bmc=bmc".split()
+    Counting(rig, a, qemu, *options).await_counting()
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.hold(final_memory)
+        a.migrate("db1", relay, precopy_passes=0)
+        a.wait("db1", lambda move: move.phase == "postcopy")
+        arriving.monitor.time_of("RESUME")
+        tell_the_bmc(arriving, 0x24, 4, 2, 0, 0, 10, 0)  # Power off after a second,
+        tell_the_bmc(arriving, 0x22)  # from now on.
+        assert not happens(lambda: not arriving.process.alive, 2)
+        released = time.time()
+        relay.release()
+        assert arriving.monitor.time_of("SHUTDOWN") > released

@@ -15,6 +15,6 @@ It does so from a timer on the same clock, which therefore comes first even if Q
 - To set the watchdog's action to `none` meanwhile. Each of the three turns itself off when it fires, so a guest that had really hung would never be reset.
 - To stop the VM in a cut. A vCPU that waits for a page cannot always be stopped, and those that need none could no longer run.
 
-**Out of its reach.** A watchdog in the guest's own software, or in a BMC, simulated or not.
+**Out of its reach.** A watchdog in the guest's own software, or in an external BMC. QEMU's simulated one was added later: `test_so_does_a_bmcs_that_the_guest_has_served_once_more`.
 
 **Test.** `test_a_watchdog_stands_still_until_all_memory_has_arrived`, which also sees each fire afterwards.

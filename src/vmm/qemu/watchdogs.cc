@@ -33,8 +33,10 @@ Result<> Watchdogs::install() {
 }
 
 void Watchdogs::find() {
-  cards_ = devices_.find(root_(), "i6300esb");
-  for (Object* card : devices_.find(root_(), "ib700")) cards_.push_back(card);
+  cards_.clear();
+  for (const char* type : {"i6300esb", "ib700", "ipmi-bmc-sim"}) {
+    for (Object* card : devices_.find(root_(), type)) cards_.push_back(card);
+  }
   chipset_ports_ = devices_.find(root_(), "ICH9-LPC");
   for (Object*& chipset : chipset_ports_) chipset = child_(chipset, "sm-tco[0]");
   std::erase(chipset_ports_, nullptr);
