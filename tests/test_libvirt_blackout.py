@@ -9,13 +9,14 @@ import test_libvirt
 import test_libvirt_11
 from fleets import happens
 from known import known_issue, the_known_issue
-from libvirt import Move
+from libvirt import Cloud, Move
 from libvirt.host import QEMU_UID
 from rig import wait_until
 from test_fence import ATTRIBUTE
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer
 from test_libvirt_handover import let_it_claim, runs_on, until_told
 from test_libvirt_last_steps import await_virsh
+from test_libvirt_second_attempt import hooked
 
 pytestmark = pytest.mark.heavy
 
@@ -68,9 +69,9 @@ def test_a_domain_that_stays_is_not_defined_at_the_destination(request, version)
     move.domain.audit()
 
 
-def offered_with_an_image_that_libvirt_labels(cloud):
+def offered_with_an_image_that_libvirt_labels(cloud, has_hook=False):
     """libvirt 11 can be told that a folder is shared."""
-    alpha, beta = hosts = cloud.hosts("alpha", "beta")
+    alpha, beta = hosts = (hooked if has_hook else Cloud.hosts)(cloud, "alpha", "beta")
     for host in hosts:
         with open(host.folder / "etc/libvirt/qemu.conf", "a") as settings:
             settings.write(f'shared_filesystems = ["{cloud.storage}"]\n')
@@ -105,16 +106,44 @@ def test_a_domain_that_cannot_have_its_image_is_not_said_to_run(newer_cloud, has
     move.domain.audit()
 
 
-@known_issue("libvirt gives a shared image back to root if it has not ended the source itself")
-def test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step(newer_cloud):
-    move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(newer_cloud)
+def test_a_domain_gets_its_image_though_the_sources_qemu_dies_after_the_save(newer_cloud):
+    move, alpha, beta, _ = offered_with_an_image_that_libvirt_labels(newer_cloud, has_hook=True)
+    await_virsh(beta)
+    alpha.kill_qemu("db1")
+    await_clean_up(alpha)
+    beta.signal_libvirtd(signal.SIGCONT)
+    runs_on(beta)
+    move.domain.audit()
+
+
+def await_clean_up(host):
+    """libvirt answers for the domain again only once it has done."""
+    wait_until(lambda: "shutting down, reason=" in host.domain_log("db1"), "libvirt to notice")
+    host.state("db1")
+
+
+def arrived_without_virsh(cloud):
+    move, alpha, beta, image = offered_with_an_image_that_libvirt_labels(cloud, has_hook=True)
     alpha.agent.pause()
     let_it_claim(beta)
     move.process.signal(signal.SIGSTOP)
     alpha.agent.resume()
     wait_until(lambda: beta.state("db1") == "running (migrated)", "the arrival")
-    assert image.stat().st_uid == QEMU_UID
+    before = image.stat()
     move.process.kill()
-    wait_until(lambda: "shutting down, reason=" in alpha.domain_log("db1"), "libvirt to notice")
+    await_clean_up(alpha)
+    return beta, image, before
+
+
+def test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step(newer_cloud):
+    beta, image, before = arrived_without_virsh(newer_cloud)
+    assert image.stat().st_uid == before.st_uid == QEMU_UID
+    beta.virsh("destroy", "db1")
+    assert image.stat().st_uid != QEMU_UID
+
+
+@known_issue("libvirt gives such an image to root for a moment")
+def test_nor_does_its_owner_change_for_a_moment(newer_cloud):
+    _, image, before = arrived_without_virsh(newer_cloud)
     with the_known_issue():
-        assert not happens(lambda: image.stat().st_uid != QEMU_UID, 30)
+        assert image.stat().st_ctime_ns == before.st_ctime_ns

@@ -1,6 +1,6 @@
 # libvirt gives a shared image back to root if it has not ended the source itself
 
-**Partly fixed.** A domain that cannot have its disks is no longer said to have moved well. Cost: such a move ends up to 5 s later. The image's owner still changes, unless the disk has `relabel='no'` or `dynamic_ownership` is off.
+**Partly fixed.** A domain that cannot have its disks is no longer said to have moved well. Cost: such a move ends up to 5 s later. The package's hook gives the image back to QEMU's user. It is still root's for a moment, unless the disk has `relabel='no'` or `dynamic_ownership` is off.
 
 Found by an independent tester.
 
@@ -13,6 +13,8 @@ The success was told because under libvirt the adapter's resume did nothing, and
 
 **Fix.** That resume now takes the disks. If it cannot, the move says `ARRIVED STOPPED` and a watch exits with 17. The guest runs once the owner is put right.
 
-**What is left.** Code in QEMU cannot change a file's owner. A source that did not quit would be left for `virsh destroy`, which is no ending as migrated either. No cure was tried.
+**Second fix.** Code in QEMU cannot change a file's owner, but [the hook](../../../packaging/libvirt/hook) can. If the domain's log says that it was saved and has not stayed, the hook notes the images' owners as the domain stops, and puts them back once libvirt has done.
 
-**Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run`, and `test_a_domain_keeps_its_image_though_virsh_dies_before_its_last_step`, which is expected to fail.
+**What is left.** The moment between those two, in which a write over NFS may fail. No hook runs in libvirt's place, and nothing that QEMU can say makes a libvirtd without a job end it as migrated. Volumes of a pool, and a shared file of firmware variables, are not put back.
+
+**Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run` and the three after it, of which the last is expected to fail.
