@@ -20,8 +20,12 @@ Result<> RunState::install() {
       },
       this);
   shutdown_ = {.notify =
-                   [](Notifier* self, void*) {
-                     static_cast<RunState*>(self->context)->set_shut_down(true);
+                   [](Notifier* notifier, void* cause) {
+                     auto& self = *static_cast<RunState*>(notifier->context);
+                     self.has_guest_powered_off_ =
+                         *static_cast<int*>(cause) ==
+                         self.parse_enum_(self.causes_, "guest-shutdown", -1, nullptr);
+                     self.set_shut_down(true);
                      return 0;
                    },
                .context = this};

@@ -22,6 +22,8 @@ class RunState {
   // With true when the guest has powered off or QEMU is told to exit, and with false if the VM then
   // starts again, as in libvirt's reboot. This takes the big lock too.
   void on_shutdown(std::function<void(bool)> call);
+  // Whether that was the cause of the latest such call. This needs the big lock.
+  bool has_guest_powered_off() const { return has_guest_powered_off_; }
   bool is_running() const { return is_running_; }
 
   // When its vCPUs last stopped, which is before QEMU drains and flushes its disks.
@@ -45,6 +47,7 @@ class RunState {
 
   Linker link_;
   const void* names_ = link_("RunState_lookup");
+  const void* causes_ = link_("ShutdownCause_lookup");
   int (*parse_enum_)(const void* names, const char* name, int otherwise,
                      QemuError** error) = link_("qapi_enum_parse");
   bool (*is_)(int state) = link_("runstate_check");
@@ -67,6 +70,7 @@ class RunState {
   std::atomic<bool> expects_saver_ = false;
   std::atomic<bool> has_saver_ = false;
   bool is_shut_down_ = false;  // Under the big lock.
+  bool has_guest_powered_off_ = false;
   std::atomic<bool> is_running_ = false;
   std::atomic<Instant> stopped_at_;
 };
