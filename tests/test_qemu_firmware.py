@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 from counting import Counting
 from qemu import versions
-from rig import procfs
 from test_qemu_disks import finish, move
 from test_qemu_settings import held_before_the_handover
 from test_qemu_switchover import FLASH_BYTES, PROGRAM_THE_FLASH
@@ -48,6 +47,8 @@ def set_variable(vm, name):
 def test_a_file_of_variables_is_written_only_after_the_handover(rig, a, b, monkeypatch):
     qemu = versions.program("10", rig.programs)
     monkeypatch.setenv("QEMU_MODULE_DIR", str(Path(qemu).parents[1] / "lib/x86_64-linux-gnu/qemu"))
+    # QEMU 10.0 leaves part of each variable that it loads as malloc() gave it. This clears that.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=255:glibc.malloc.tcache_count=0")
 
     def start(host):
         device = f"uefi-vars-x64,jsonfile={host.directory}/variables"
@@ -58,4 +59,5 @@ def test_a_file_of_variables_is_written_only_after_the_handover(rig, a, b, monke
     with held_before_the_handover(a, b):
         assert "Before" not in file.read_text()
     assert finish(a, b) == "completed" and "Before" in file.read_text()
-    assert not procfs.descriptors(arriving.process.pid, "pageferry-variables")
+    set_variable(arriving, "After")
+    assert "After" in file.read_text()

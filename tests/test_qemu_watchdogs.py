@@ -74,7 +74,8 @@ def test_a_watchdog_stands_still_until_all_memory_has_arrived(rig, a, b, qemu, k
 
 def tell_the_bmc(vm, *message):
     data, control = 0xCA2, 0xCA3
-    vm.qtest("outb", control, 0x61)
+    for _ in range(2):  # The first drops an answer that has not been read.
+        vm.qtest("outb", control, 0x61)
     for byte in (0x18, *message[:-1]):
         vm.qtest("outb", data, byte)
     vm.qtest("outb", control, 0x62)
