@@ -2,7 +2,6 @@
 
 import pytest
 import test_libvirt
-from fleets import happens
 from known import known_issue, the_known_issue
 from libvirt import Domain, Move
 from rig import wait_until
@@ -63,7 +62,6 @@ def test_a_suspend_ends_the_move_of_a_domain_without_a_dirty_log(cloud):
     assert move.by_pageferry().postcopy_s == 0
 
 
-@known_issue("a restart of the agent forgets an order of postcopy")
 def test_an_accepted_order_of_postcopy_outlasts_a_restart(cloud):
     began, cue = cloud.storage / "began", cloud.storage / "cue"
     slow = f'touch {began}; until [ -e {cue} ]; do sleep 0.1; done; exec {ORDER[0]} "$0"'
@@ -76,5 +74,4 @@ def test_an_accepted_order_of_postcopy_outlasts_a_restart(cloud):
     alpha.agent.start()
     alpha.agent.wait("db1", lambda now: now.phase == "precopy")
     cue.touch()
-    with the_known_issue():
-        assert happens(lambda: was_ordered(alpha), 5)
+    wait_until(lambda: was_ordered(alpha), "the order", every=0.1)
