@@ -74,12 +74,13 @@ def test_a_watchdog_stands_still_until_all_memory_has_arrived(rig, a, b, qemu, k
 
 def tell_the_bmc(vm, *message):
     data, control = 0xCA2, 0xCA3
-    for _ in range(2):  # The first drops an answer that has not been read.
-        vm.qtest("outb", control, 0x61)
+    vm.qtest("outb", control, 0x61)
     for byte in (0x18, *message[:-1]):
         vm.qtest("outb", data, byte)
     vm.qtest("outb", control, 0x62)
     vm.qtest("outb", data, message[-1])
+    while vm.qtest("inb", control) >> 6 == 1:  # It has more of its answer.
+        vm.qtest("outb", data, 0x68)
 
 
 def test_so_does_a_bmcs_that_the_guest_has_served_once_more(rig, a, b, qemu):
