@@ -2,7 +2,6 @@
 
 import pytest
 import test_libvirt
-from known import known_issue, the_known_issue
 from libvirt import Domain, Move
 from rig import wait_until
 from rig.units import MiB
