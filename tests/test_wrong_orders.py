@@ -1,13 +1,12 @@
 """A wrong take-back or take-over that the fence refuses loses nothing, and raises no alarm."""
 
 import pytest
-from known import known_issue, the_known_issue
 from rig import wait_until
-from staging import SMALL_STORM, Staged
+from staging import SMALL_STORM, Staged, restart
 from support import assert_healthy, assert_runs_on
-from test_second_attempt import take_back
-from test_stale_copies import load_all_unheard
-from test_take_over import assert_taken_over
+from test_second_attempt import kill, take_back
+from test_stale_copies import load_all_unheard, strand_at_the_destination
+from test_take_over import assert_taken_over, take_over
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -20,30 +19,48 @@ def fence(rig, monkeypatch):
 
 
 def await_farewell(move):
-    def is_told():
-        now = move.a.status(move.id)
-        return (now.runs_twice or not now.untold_destination) and now
-
-    return wait_until(is_told, "the hosts to talk")
+    move.a.wait(move.id)
+    wait_until(lambda: not move.a.status(move.id).untold_destination, "the hosts to talk")
+    return move.a.status(move.id)
 
 
-@known_issue("take-back ends the move before the fence is asked")
-def test_a_move_goes_on_after_a_refused_take_back(rig, a, b):
+@pytest.mark.parametrize("then", ["nothing", "the agent restarts", "the VMM dies"])
+def test_a_move_goes_on_after_a_refused_take_back(rig, a, b, then):
     with Staged(rig, a, b, SMALL_STORM) as move:
         move.reach("given-up").relay.let_hear(source=Stage.PAUSED, destination=Stage.LOST)
         move.arriving.wait("resumed")
         move.cut_off()
         take_back(move)
         now = a.wait(move.id, lambda now: now.outcome or "take-back has failed" in now.waiting_for)
-        assert not move.leaving.events("resumed")
-        with the_known_issue():
-            assert not now.outcome
+        assert not now.outcome
+        if then == "the agent restarts":
+            take_back(move)
+            a.kill()
+            restart(a)
+        if then == "the VMM dies":
+            kill(move.leaving, a)
         move.go_on()
         assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        assert not move.leaving.events("resumed")
         assert_healthy(move.arriving)
 
 
-@known_issue("RUNS TWICE goes by the stages, and not by whether a copy was resumed")
+@pytest.mark.parametrize("abandons", [False, True])
+def test_a_refused_take_over_ends_as_the_source_says(rig, a, b, abandons):
+    with Staged(rig, a, b) as move:
+        strand_at_the_destination(move)
+        assert take_over(move).returncode == 0
+        b.wait(move.id, lambda now: "would run twice" in now.waiting_for)
+        if abandons:
+            b.abandon(move.id)
+            move.arriving.wait("ended")
+        move.go_on()
+        assert not await_farewell(move).runs_twice
+        assert move.arriving.ending() == "discarded" and not move.arriving.events("resumed")
+        assert b.wait(move.id).outcome == ("unknown" if abandons else "cancelled")
+        assert_runs_on(move.leaving)
+
+
 def test_a_source_that_the_fence_has_kept_paused_does_not_say_that_the_vm_runs_twice(rig, a, b):
     with Staged(rig, a, b) as move:
         load_all_unheard(move)
@@ -51,8 +68,9 @@ def test_a_source_that_the_fence_has_kept_paused_does_not_say_that_the_vm_runs_t
         a.cancel(move.id)
         assert a.wait(move.id).still_paused
         move.go_on()
-        told = await_farewell(move)
+        assert not await_farewell(move).runs_twice
+        assert "has run on b. The copy here is stale" in a.cli("status", move.id).stdout
+        assert "VM runs twice" not in a.log.read_text()
+        wait_until(lambda: "has run since" in a.cli("cancel", move.id).stderr, "the refusal")
         assert not move.leaving.events("resumed")
         assert_runs_on(move.arriving)
-        with the_known_issue():
-            assert not told.runs_twice

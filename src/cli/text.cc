@@ -43,6 +43,11 @@ std::string headline(const v1::Migration& m) {
     return fmt::format("{} RUNS TWICE: it stayed here, and also runs on {}. Stop both at once.",
                        m.vm(), m.peer());
   }
+  if (m.paused_copy_is_stale()) {
+    return fmt::format(
+        "{} has run on {}. The copy here is stale{}.", m.vm(), m.peer(),
+        m.vmm_has_gone() ? ", and its VMM has gone" : " and STILL PAUSED: end its VMM");
+  }
   if (m.shut_down())
     return fmt::format("{} was shut down on its way {}. Nothing is lost.", m.vm(), direction_of(m));
   std::string stays = fmt::format("{} runs on at the source.", m.vm());

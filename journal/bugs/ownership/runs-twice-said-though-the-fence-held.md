@@ -1,11 +1,16 @@
-# `RUNS TWICE` is said of a VM that the fence has kept from that
+# `RUNS TWICE` was said of a VM that the fence had kept from that
 
-**Open.** Found by two independent testers.
+**Fixed.** Cost: one field of the API, `paused_copy_is_stale`. A refused `take-over` needs today's agent on both hosts.
 
-**How it shows.** After a wrong `take-over` or `take-back`, the fence lets only one copy run. The source still says "Stop both at once".
+Found by two independent testers.
 
-**Cause.** `runs_twice()` goes by the two hosts' stages, and not by whether each copy was resumed.
+**How it showed.** After a wrong `take-over` or `take-back`, the fence let only one copy run. The source still said "Stop both at once". If the refused copy was abandoned, its host said `LOST` of a VM that ran on.
 
-**The cure to finish** is part of [the patch for a refused `take-back`](refused-take-back-loses-the-vm.md).
+**Cause.** `runs_twice()` and `abandon` went by the two hosts' stages, and not by whether each copy was resumed.
 
-**Test.** The second in [test_wrong_orders.py](../../../tests/test_wrong_orders.py) is expected to fail.
+**Fix.**
+- A refused `take-back` [no longer ends the move](refused-take-back-loses-the-vm.md).
+- A destination that owns a VM which it has never begun to resume says so, by a flag that the wire had for endings. It gives that copy up once the source runs the VM, but only between two tries to resume it. After a `take-over`, `abandon` ends it as a copy that never ran.
+- A source whose copy is still paused says that this is stale. Its record keeps `runs_twice`, so no `cancel` resumes the copy, and `status` says `RUNS TWICE` if its VMM's user does.
+
+**Tests.** The last two in [test_wrong_orders.py](../../../tests/test_wrong_orders.py), and `TakeOver.ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay`.
