@@ -49,7 +49,8 @@ typedef enum pageferry_ending {
  * pageferry_attach() has returned. They run with signals blocked, and so do threads that they
  * start. */
 typedef struct pageferry_callbacks {
-  /* Stops everything that writes guest memory: vCPUs, device threads and I/O in flight. */
+  /* Stops everything that writes guest memory: vCPUs, device threads and I/O in flight. It is
+   * also called outside a migration, if the fence shows that the VM has been started elsewhere. */
   int (*pause)(void* context);
   /* Writes all of the paused VM that is not memory, with pageferry_state_append(). */
   int (*save)(void* context, pageferry_state* state);
@@ -273,10 +274,9 @@ typedef struct pageferry_options {
   /* Optional. It returns the paths of the disks that the VM may write, and then NULL. The library
    * keeps its fence on them, so that no copy of the VM starts once the VM has run elsewhere: see
    * docs/fence.md. It is called in pageferry_attach(), and before each `pause` and `load`. The
-   * paths are copied at once. The library locks a byte beyond 2^62 in each. So a VMM that locks a
-   * whole image in `resume` must not wait for that lock: it fails, and is called again at once
-   * without the library's. That is done only for an image which was so locked, for writing, when
-   * the VM's first VMM named it here. */
+   * paths are copied at once. The library locks a byte beyond 2^62 in each. It lets go of that
+   * during `resume`, so that a VMM can lock a whole image there. That is done only for an image
+   * which was so locked, for writing, when the VM's first VMM named it here. */
   const char* const* (*disks)(void* context);
   /* Only for a VMM that keeps that fence by itself, as the adapter for QEMU does. The library then
    * leaves it alone. This returns why the VM has no fence, or "". It is called like the callbacks,

@@ -61,6 +61,12 @@ Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
   return create_memfd("pageferry-state", state.bytes);
 }
 
+bool Steps::pause_if_overtaken() {
+  if (!fence_.pause_if_overtaken()) return false;
+  running_ = false;
+  return true;
+}
+
 void Steps::note_when_stopped() {
   if (stopped_at_ == nullptr || !times_) return;
   Instant stopped{Duration(stopped_at_(context_))};

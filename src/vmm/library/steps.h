@@ -42,6 +42,8 @@ class Steps {
   Result<> resume(const std::function<void()>& before_callback);
   // Returns a memfd with the VMM's traits, which stays open until the next call.
   Result<int> describe(bool allows_lending);
+  // Outside any move, if the VM has been started elsewhere. Returns whether it did.
+  bool pause_if_overtaken();
   void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
   VmFence& fence() { return fence_; }
   // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
