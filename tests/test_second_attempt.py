@@ -205,6 +205,7 @@ def test_a_vmm_that_the_vm_has_left_is_not_taken_for_a_fresh_boot(rig, a, b):
     old, far = FakeVmm(bytes(1 << 20), "vm0"), FakeVmm(bytes(1 << 20), "vm0", True)
     assert old.attach(a) and far.attach(c)
     assert a.wait(a.migrate("vm0", c).id).outcome == "completed"
+    a.forget_departure("vm0")  # Another VM takes its name.
     with Staged(rig, a, b) as move:
         move.reach("loaded").leaving.process.kill()
         a.kill()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks each model exhaustively, and then that each bug planted in it is found.
-# usage: check.sh [handover|fence]...
+# usage: check.sh [handover|fence|boots]...
 set -euo pipefail
 
 HERE=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
@@ -8,8 +8,9 @@ SCRATCH=$(mktemp -d)
 readonly HERE SCRATCH
 trap 'rm -rf "$SCRATCH"' EXIT
 
-declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN FENCED" [fence]="SOUND FAILING")
-(($#)) || set -- handover fence
+declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN FENCED" [fence]="SOUND FAILING"
+  [boots]=SOUND)
+(($#)) || set -- handover fence boots
 
 bugs_in() { grep -ow 'BUG_[A-Z_]\+' "$HERE/$1.pml" | sort -u; }
 

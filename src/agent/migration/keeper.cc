@@ -115,6 +115,8 @@ int Keeper::main(const std::filesystem::path& socket) {
 
 Keeper::Keeper(std::filesystem::path socket, const LedgerFile& file, Vm vm)
     : socket_(std::move(socket)), file_(file), vm_(std::move(vm)) {
+  if (auto locks = vmm::declare_presence(socket_, vm_->presence_id()))
+    presence_ = std::move(locks->front());
   try_to_start();
   watching_ = std::jthread(std::bind_front(&Keeper::watch, this));
 }
@@ -190,6 +192,7 @@ bool Keeper::has_process() {
 void Keeper::dismiss() {
   retire();
   ScopedLock lock(mutex_);
+  presence_ = {};
   if (!process_.handle) return;
   ::syscall(SYS_pidfd_send_signal, process_.handle.get(), SIGKILL, nullptr, 0);
   is_readable(process_.handle, now() + kLongestExit);

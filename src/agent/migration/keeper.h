@@ -52,6 +52,7 @@ class Keeper {
   CheckedMutex mutex_;
   Process process_ PF_GUARDED_BY(mutex_);  // Only watch() changes it.
   bool is_armed_ PF_GUARDED_BY(mutex_) = false;
+  Fd presence_ PF_GUARDED_BY(mutex_);  // The VM counts as held between two processes too.
   bool has_warned_ = false;
   EventFd bell_;
   std::jthread watching_;
