@@ -1,8 +1,8 @@
 // usage: locking_vmm SOCKET boot|incoming IMAGE BYTES
 // A VMM with no vCPUs that locks the first BYTES of its image, or with 0 all of it, while its VM
 // runs. It waits for that lock if $WAITS_FOR_LOCK is set, and locks as lockf() does if $USES_LOCKF
-// is. Its second `resume` waits while the file $HELD_WHILE exists. Any line of input has it detach
-// the VM, and live on.
+// is. Its `resume` waits while the file $HELD_WHILE exists. Any line of input has it detach
+// the VM, and live on. With $NEVER_RUNS it promises to tell of a run, and has none.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -28,8 +28,7 @@ static int on_pause(void* context) { return set_lock(F_UNLCK); }
 static int on_save(void* context, pageferry_state* state) { return 0; }
 static int on_load(void* context, const void* state, size_t bytes) { return 0; }
 static int on_resume(void* context) {
-  static int calls;
-  if (++calls == 2 && getenv("HELD_WHILE") != NULL) {
+  if (getenv("HELD_WHILE") != NULL) {
     say("held");
     while (access(getenv("HELD_WHILE"), F_OK) == 0) usleep(10000);
   }
@@ -56,6 +55,7 @@ int main(int count, char** words) {
                                .flags = incoming,
                                .callbacks = {on_pause, on_save, on_load, on_resume, on_ended},
                                .disks = list_disks};
+  if (getenv("NEVER_RUNS") != NULL) options.flags |= PAGEFERRY_TELLS_OF_RUN;
   pageferry_vm* vm = pageferry_attach(&options);
   if (vm == NULL) return 2;
   say("ready");

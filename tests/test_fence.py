@@ -9,6 +9,7 @@ import subprocess
 from types import SimpleNamespace
 
 import pytest
+from fake_vmm import FakeVmm
 from fleets import happens
 from released import taken_from
 from rig import RigError, wait_until
@@ -368,3 +369,8 @@ def test_and_so_is_the_lack_of_one(rig, a):
     assert "no disk image" in why_no_fence(a, vm.name)
     assert f"{vm.name} has no fence" in a.cli("list", "--vms").stdout
     assert f"{vm.name} has no fence" in a.cli("check").stdout
+
+
+def test_or_a_vmm_that_tells_of_none(a):
+    assert FakeVmm(bytes(4096)).attach(a)
+    assert "has not told of one" in why_no_fence(a, "fake")

@@ -5,20 +5,23 @@ import os
 import subprocess
 
 import pytest
+import test_fence_gaps
 import test_qemu_fence_stops
 from counting import Counting
 from qemu.versions import QEMU
 from released import taken_from
 from rig import RigError, wait_until
 from test_fence import end, on_storage, why_no_fence
+from test_fence_gaps import leave_to_the_keeper
 from test_fence_waiting_boots import unlocked
 from test_fence_waits import await_hang
-from test_qemu_fence import boot_and_shut_down, move_on
+from test_qemu_fence import boot_and_shut_down, loaded, move_on
 from test_qemu_fence_boots import create
 from test_qemu_fence_stops import assert_is_stale, stopped
 
 pytestmark = pytest.mark.heavy
 directory = test_qemu_fence_stops.directory
+overlay = test_fence_gaps.overlay
 
 
 @pytest.fixture
@@ -113,6 +116,25 @@ def test_a_boot_below_it_counts_with_the_released_adapter(rig, a, image, program
     assert_is_stale(vm)
 
 
+def test_a_boot_below_a_snapshot_counts_for_a_qemu_that_starts_later(rig, a, b, disk, overlay):
+    with loaded(rig, a, b, QEMU, overlay) as first:
+        move = leave_to_the_keeper(a, b, *first)
+        boot_and_shut_down(rig, QEMU, disk)
+        stale = Counting(rig, b, QEMU, *overlay, incoming=True)
+        a.retry(move)
+        now = a.wait(move, lambda now: now.outcome or "is stale" in stale.log.read_text())
+        assert now.outcome != "completed"
+
+
+def test_without_one_a_vm_moves_back_and_forth_after_its_snapshots(rig, a, b, image):
+    vm = Counting(rig, a, QEMU, *drive(image))
+    for name in "first", "second", "third":
+        vm.await_counting()
+        snapshot(vm, top := rig.directory / name)
+        vm, a, b = move_on(rig, a, b, QEMU, drive(top)), b, a
+        wait_until(lambda: "pageferry" not in vm.human("commit none"), "the monitor to be free")
+
+
 def test_snapshots_and_commits_need_no_word(rig, a, b, image):
     vm = stopped(rig, a, QEMU, *drive(image))
     for name, command in ("first", "cont"), ("second", "stop"):
@@ -147,4 +169,21 @@ def test_a_plug_does_not_wait_for_a_directory_that_hangs(rig, a, directory, imag
     await_hang(switch)
     vm.human(f"drive_add 0 file={image},if=none,id=d")
     assert vm.human("device_add virtio-blk-pci,drive=d") == ""
+    vm.await_counting()
+
+
+def test_a_boot_that_locks_nothing_heeds_the_locks_of_another_qemu(rig, a, b, image):
+    (vm := Counting(rig, a, QEMU, *drive(image))).await_counting()
+    assert_boot_is_refused(rig, b, *unlocked(image))
+    for command in "stop", "cont":
+        vm.monitor.execute(command)
+
+
+def test_cont_does_not_wait_for_storage_that_the_vm_has_left(rig, a, image):
+    switch = on_storage(rig, image, a, "hanging")
+    (vm := Counting(rig, a, QEMU, *drive(image))).await_counting()
+    pivot(vm, rig.directory / "new.qcow2")
+    switch.touch()
+    for command in "stop", "cont":
+        vm.monitor.execute(command)
     vm.await_counting()

@@ -10,7 +10,6 @@ import pytest
 import test_fence
 from counting import Counting
 from fleets import happens
-from known import known_issue, the_known_issue
 from rig import RigError, procfs, wait_until
 from shims import c_vmm
 from staging import SMALL, Staged
@@ -25,6 +24,16 @@ storage = test_fence.storage
 PIDFD_GETFD = 438
 
 
+def is_refused(start):
+    try:
+        start()
+    except RigError as error:
+        if "would run twice" not in str(error):
+            raise
+        return True
+    return False
+
+
 def load_with_locking_vmms(rig, a, b, relay):
     (image := rig.directory / "disk").touch()
     start = c_vmm(rig, "locking_vmm.c")
@@ -36,26 +45,34 @@ def load_with_locking_vmms(rig, a, b, relay):
     return leaving, arriving, move
 
 
-@known_issue("a VMM that waits for a lock on its whole image never resumes")
-def test_a_vmm_may_wait_for_a_lock_on_its_whole_image(rig, a, b, relay, monkeypatch):
-    monkeypatch.setenv("WAITS_FOR_LOCK", "1")
-    _, arriving, move = load_with_locking_vmms(rig, a, b, relay)
-    relay.release()
-    b.wait(move, lambda now: now.outcome or "to resume the VM" in now.waiting_for)
-    with the_known_issue():
-        assert happens(lambda: arriving.events("resumed"), 3)
-
-
 @pytest.mark.parametrize("outcome", ["completed", "cancelled"])
-@pytest.mark.parametrize("call", ["fcntl", "lockf"])
-def test_a_vmm_may_lock_its_whole_image_as_it_resumes(rig, a, b, relay, monkeypatch, call, outcome):
-    if call == "lockf":
-        monkeypatch.setenv("USES_LOCKF", "1")
+@pytest.mark.parametrize("habit", ["USES_FCNTL", "USES_LOCKF", "WAITS_FOR_LOCK"])
+def test_a_vmm_may_lock_its_whole_image_as_it_resumes(
+    rig, a, b, relay, monkeypatch, habit, outcome
+):
+    monkeypatch.setenv(habit, "1")
     leaving, arriving, move = load_with_locking_vmms(rig, a, b, relay)
     relay.release() if outcome == "completed" else a.cancel(move)
     owner = arriving if outcome == "completed" else leaving
-    wait_until(lambda: owner.events("resumed") or owner.events("locked out")[1:], "the resume")
+    wait_until(lambda: owner.events("resumed") or owner.events("locked out"), "the resume")
     assert owner.events("resumed") and a.wait(move).outcome == outcome
+    with pytest.raises(RigError, match="would run twice"):
+        boot_one_that_locks_nothing(rig, c := rig.host("c"), monkeypatch)
+    owner.wait("ended")
+    end(owner)
+    boot_one_that_locks_nothing(rig, c, monkeypatch)
+
+
+def boot_one_that_locks_nothing(rig, host, monkeypatch):
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(rig.directory / "disk"))
+    return rig.vm(SMALL, name="small").boot(host)
+
+
+def test_so_may_a_process_that_serves_the_disk(rig, a, b, monkeypatch):
+    with open(rig.directory / "disk", "w") as served:
+        lock_all(served, fcntl.F_WRLCK)
+        for host in a, b:
+            end(boot_one_that_locks_nothing(rig, host, monkeypatch))
 
 
 def test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails(rig, storage, a, b):
@@ -73,27 +90,54 @@ def test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails(rig, stor
         assert b.wait(move.id).outcome == "completed"
 
 
-@pytest.mark.parametrize(
-    "then",
-    [
-        "runs on",
-        pytest.param("ends", marks=known_issue("a whole run fits in before a VMM locks its image")),
-    ],
-)
-def test_a_boot_ahead_of_a_vmms_own_lock_keeps_that_vmm_out(rig, a, b, relay, monkeypatch, then):
-    (hold := rig.directory / "hold").touch()
-    monkeypatch.setenv("HELD_WHILE", str(hold))
-    _, arriving, _ = load_with_locking_vmms(rig, a, b, relay)
+def test_a_vmm_that_tells_of_no_run_makes_nothing_stale(rig, a, b, relay, monkeypatch):
+    _, arriving, move = load_with_locking_vmms(rig, a, b, relay)
+    monkeypatch.setenv("NEVER_RUNS", "1")
+    start, image = c_vmm(rig, "locking_vmm.c"), rig.directory / "disk"
+    (standby := start(rig.host("c").vmm_socket, "boot", image, "1")).wait("ready")
+    end(standby)
     relay.release()
+    b.wait(move, lambda now: now.outcome or "would run twice" in now.waiting_for)
+    assert arriving.await_event("resumed", timeout=5)
+
+
+def hold_in_its_resume(rig, a, b, monkeypatch, locked_bytes):
+    """Returns the destination's VMM, and the file that holds it up. The source locks all."""
+    for file in (hold := rig.directory / "hold"), (image := rig.directory / "disk"):
+        file.touch()
+    monkeypatch.setenv("HELD_WHILE", str(hold))
+    start = c_vmm(rig, "locking_vmm.c")
+    start(a.vmm_socket, "boot", image, "0").wait("ready")
+    (arriving := start(b.vmm_socket, "incoming", image, locked_bytes)).wait("ready")
+    wait_until(lambda: a.vms() and b.vms(), "the VMMs to attach")
+    a.migrate("small", b, 1)
     arriving.wait("held")
-    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(rig.directory / "disk"))
-    fresh = rig.vm(SMALL, name="small").boot(rig.host("c"))
-    if then == "ends":
-        end(fresh)
+    return arriving, hold
+
+
+@pytest.mark.parametrize("locked_bytes", ["0", "1"])
+def test_no_boot_gets_in_ahead_of_a_vmms_own_lock(rig, a, b, monkeypatch, locked_bytes):
+    arriving, hold = hold_in_its_resume(rig, a, b, monkeypatch, locked_bytes)
+    with pytest.raises(RigError, match="would run twice"):
+        boot_one_that_locks_nothing(rig, rig.host("c"), monkeypatch)
     hold.unlink()
-    wait_until(lambda: arriving.events("resumed") or arriving.events("locked out")[1:], "its try")
-    with the_known_issue():
-        assert not arriving.events("resumed")
+    arriving.wait("resumed")
+
+
+def test_if_it_dies_there_a_boot_needs_the_mark_removed(rig, a, b, monkeypatch):
+    end(hold_in_its_resume(rig, a, b, monkeypatch, "0")[0])
+    with pytest.raises(RigError, match="If that one has died, remove the mark"):
+        boot_one_that_locks_nothing(rig, c := rig.host("c"), monkeypatch)
+    os.removexattr(rig.directory / "disk", test_fence.ATTRIBUTE)
+    boot_one_that_locks_nothing(rig, c, monkeypatch)
+
+
+def test_one_that_detaches_there_keeps_no_boot_away(rig, a, b, monkeypatch):
+    hold_in_its_resume(rig, a, b, monkeypatch, "1")[0].ask("detach")
+    c = rig.host("c")
+    wait_until(
+        lambda: not is_refused(lambda: boot_one_that_locks_nothing(rig, c, monkeypatch)), "a boot"
+    )
 
 
 def test_vms_that_share_an_image_do_not_undo_each_others_marks(rig, a, b, monkeypatch):
@@ -186,6 +230,27 @@ def test_so_is_one_whose_service_was_away(rig, storage, a, b, since):
     await_lock(next(storage.iterdir()))
     with pytest.raises(RigError, match="would run twice"):
         rig.vm(SMALL, name=vm.name).boot(b)
+
+
+def boot_while_the_lock_is_gone(rig, a, b, directory):
+    """Returns the first VMM, and whether the second was refused."""
+    first = (vm := rig.vm(SMALL)).boot(a)
+    first.process.signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, first.process.pid, os.WSTOPPED | os.WNOWAIT)
+    drop_lock(first, directory / vm.name)
+    refused = is_refused(lambda: rig.vm(SMALL, name=vm.name).boot(b))
+    first.process.signal(signal.SIGCONT)
+    return first, refused
+
+
+def test_a_vmm_on_the_c_api_is_paused_if_a_boot_was_quicker(rig, a, b, monkeypatch):
+    (folder := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(folder))
+    first, _ = boot_while_the_lock_is_gone(rig, a, b, folder)
+    first.wait("paused")
+    before = first.report()["ops_done"]
+    assert not happens(lambda: first.report()["ops_done"] > before, 3)
+    assert len(first.events("paused")) == 1
 
 
 def test_qemu_stops_its_guest_if_a_boot_was_quicker(rig, a, b, qemu, monkeypatch):

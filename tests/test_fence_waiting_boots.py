@@ -7,7 +7,7 @@ import test_qemu_fence_stops
 from counting import Counting
 from qemu.versions import QEMU
 from test_fence import end
-from test_fence_gaps import is_refused
+from test_fence_locks import is_refused
 from test_qemu_fence import move_on
 from test_qemu_fence_boots import create
 from test_qemu_fence_stops import assert_is_stale, stopped

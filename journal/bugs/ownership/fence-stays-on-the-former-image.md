@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: every `cont` outside a move lists the disks, and a snapshot writes the new image's mark.
 
-Found by an independent tester. A guest was stopped or saved after a snapshot or a pivot, and the VM was booted on the new image. `cont` then ran the old copy.
+Found by an independent tester. A guest was stopped or saved after a snapshot or a pivot, and the VM was booted on the new image. `cont` then ran the old copy. And when the storage that a mirror had left hung, so did `cont`.
 
 **Cause.** The disks were listed again only at a plug, a move or a refusal. The last had the opposite fault, which we found by reading: a snapshot made a stale copy fresh.
 
@@ -10,4 +10,4 @@ Found by an independent tester. A guest was stopped or saved after a snapshot or
 
 **A limit.** Nothing tells of a pivot. With `locking=off` and no directory, a whole run on the new image is missed if the guest has stood still since that pivot.
 
-**Tests.** `test_a_saved_guest_is_stale_after_a_boot_on_its_new_image`, `test_a_stopped_guests_snapshot_hides_no_boot` and `test_snapshots_and_commits_need_no_word` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_a_saved_guest_is_stale_after_a_boot_on_its_new_image`, `test_a_stopped_guests_snapshot_hides_no_boot`, `test_cont_does_not_wait_for_storage_that_the_vm_has_left` and `test_snapshots_and_commits_need_no_word` in [test_fence_changes.py](../../../tests/test_fence_changes.py).

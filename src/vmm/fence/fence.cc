@@ -79,8 +79,9 @@ void Fence::set_disks(const std::vector<std::string>& paths,
       auto is_it = [&](const Place& place) { return is_image_at(place.file, path); };
       if (std::ranges::any_of(places_, is_it)) continue;
       MarkFile file(kind, path);
-      const bool locks_image = image_locks_ == ImageLocks::kOurs && file.is_locked_whole(vm_);
-      places_.push_back({std::move(file), OwnEntry(vm_, locks_image)});
+      const WholeLock seen =
+          image_locks_ == ImageLocks::kOurs ? file.find_whole_lock(vm_) : WholeLock();
+      places_.push_back({std::move(file), OwnEntry(vm_, seen)});
     }
   }
 }
@@ -94,12 +95,15 @@ void Fence::probe() {
 }
 
 // The copy needs its entry before the VM stops, or a boot could come between the two unseen.
+// It is written even if it is there, so that storage whose writes hang finds the VM running.
 Result<> Fence::begin_pause() {
   ScopedLock lock(mutex_);
   is_source_ = true;
   const bool runs = state_ != State::kStopped;
-  Result<> noted =
-      at_each_place([&](Place& place) { return runs ? note_run_at(place) : note_pause_at(place); });
+  Result<> noted = at_each_place([&](Place& place) -> Result<> {
+    if (runs) PF_TRY(note_run_at(place));
+    return note_pause_at(place);
+  });
   unlock_unheld();
   return noted;
 }
@@ -107,8 +111,12 @@ Result<> Fence::begin_pause() {
 Result<> Fence::handle_saved(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   const uint64_t digest = digest_of(state);
+  const std::optional<uint32_t> below = count_copies_below();
   Result<> noted = at_each_place([&](Place& place) {
-    return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_save(mark, digest); });
+    return update(place, Purpose::kPause, [&](Mark& mark) {
+      place.entry.note_save(mark, digest);
+      if (below && place.file.kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
+    });
   });
   if (noted) {
     for (Place& place : places_) place.entry.set_digest(digest);
@@ -124,7 +132,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   is_source_ = false;
   has_copy_ = true;
   for (Place& place : places_) {
-    place.entry = OwnEntry(vm_, place.entry.locks_image());
+    place.entry = OwnEntry(vm_, place.entry.whole_lock());
     place.entry.set_digest(digest);
   }
   // A load that fails is not tried again, and the lock matters only at the start.
@@ -133,7 +141,31 @@ Result<> Fence::expect(std::span<const std::byte> state) {
     return !looked && looked.error().kind == kPending ? Result<>() : looked;
   });
   sum_up_troubles();
-  return seen;
+  return seen ? check_below_as_saved() : seen;
+}
+
+// Nothing, unless there are backing images and each has been read.
+std::optional<uint32_t> Fence::count_copies_below() const {
+  std::optional<uint32_t> sum;
+  for (const Place& place : places_) {
+    if (place.file.kind() != Kind::kBackingImage) continue;
+    if (!place.first_seen) return {};
+    sum = sum.value_or(0) + place.first_seen->count_copies(vm_);
+  }
+  return sum;
+}
+
+// This VMM may have first read the backing images only after a boot on one.
+Result<> Fence::check_below_as_saved() {
+  const std::optional<uint32_t> found = count_copies_below();
+  auto knew_fewer = [&](const Place& top) { return top.copies_below && top.copies_below < found; };
+  if (std::ranges::none_of(places_, knew_fewer)) return {};
+  auto has_copies = [&](const Place& one) {
+    return one.first_seen && one.first_seen->count_copies(vm_) > 0;
+  };
+  Place& booted = *std::ranges::find_if(places_, has_copies);
+  booted.stale_on = booted.file.file_system();
+  return check_fresh(booted);
 }
 
 Result<> Fence::check_not_stale() {
@@ -209,7 +241,9 @@ void Fence::handle_boot() {
 
 void Fence::handle_arrival() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kStopped) name_copy_where_missing();
+  if (state_ == State::kRunning) return;
+  state_ = State::kStopped;
+  name_copy_where_missing();
 }
 
 Result<> Fence::handle_opening() {
@@ -228,22 +262,23 @@ void Fence::handle_stop() {
   unlock_unheld();
 }
 
-bool Fence::lend_images() {
+Result<> Fence::lend_images() {
   ScopedLock lock(mutex_);
-  lends_images_ |= !is_given_up_ && std::ranges::any_of(places_, [](const Place& place) {
-    return place.entry.locks_image() && place.file.is_open();
-  });
-  unlock_unheld();
-  return lends_images_;
+  for (Place& place : places_) place.is_lent = place.entry.whole_lock().is_used;
+  auto note_loan = [this](Place& place) { return place.is_lent ? note_run_at(place) : Result<>(); };
+  Result<> noted = state_ == State::kRunning ? at_each_place(note_loan) : Result<>();
+  if (noted) noted = check_not_given_up();
+  if (noted) unlock_unheld();
+  return noted;
 }
 
-void Fence::reclaim_images(bool started) {
+void Fence::reclaim_images() {
   ScopedLock lock(mutex_);
-  lends_images_ = false;
-  if (!started && !at_each_place([this](Place& place) { return take_at(place); }))
-    state_ = State::kStopped;
   for (Place& place : places_) {
-    if (holds(place) && !place.file.is_open()) place.note(place.file.lock(vm_));
+    if (!std::exchange(place.is_lent, false) || state_ == State::kStopped) continue;
+    if (Result<> taken = state_ == State::kRunning ? note_run_at(place) : take_at(place); !taken)
+      place.note(taken);
+    if (state_ == State::kTaken && place.stale_on) state_ = State::kStopped;
   }
   unlock_unheld();
 }
@@ -328,11 +363,12 @@ Result<> Fence::update(Place& place, Purpose purpose,
   MarkFile::Turn turn = PF_TRY(place.file.await_turn());
   const Mark found = PF_TRY(place.file.read());
   PF_TRY(learn(place, found));
+  if (purpose == Purpose::kRehearsal) PF_TRY(check_no_other_lock(place, found));
   const bool matters = purpose == Purpose::kPause ? place.names_copy : place.entry.has_rival(found);
   Mark mark = found;
   change(mark);
   place.owes_flush |= matters && purpose == Purpose::kRun;
-  if (mark != found || place.owes_flush || (matters && purpose == Purpose::kRehearsal)) {
+  if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
     Result<> written = place.file.write(mark);
     if (!written && matters) written.error().kind = kFailed;
     PF_TRY(written);
@@ -340,7 +376,8 @@ Result<> Fence::update(Place& place, Purpose purpose,
   turn.reset();
   if (place.owes_flush) PF_TRY(place.file.flush());
   place.owes_flush = false;
-  place.note(place.file.check_is_sound());
+  // Without a mark, nothing shows that there is room for one by now.
+  if (Result<> sound = place.file.check_is_sound(); !sound || mark != Mark()) place.note(sound);
   return learn(place, mark);
 }
 
@@ -355,7 +392,10 @@ Result<> Fence::note_pause_at(Place& place) const {
 }
 
 Result<> Fence::note_run_at(Place& place) const {
-  Result<> noted = update(place, Purpose::kRun, [&](Mark& mark) { place.entry.note_run(mark); });
+  Result<> noted = update(place, Purpose::kRun, [&](Mark& mark) {
+    place.entry.note_run(mark);
+    if (place.is_lent) mark.note_loan(vm_);
+  });
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage &&
       place.file.is_open() && !place.is_left_unguarded)
@@ -383,6 +423,7 @@ Result<> Fence::learn(Place& place, const Mark& mark) const {
     place.stale_on.reset();
   }
   place.names_copy = place.entry.is_in(mark);
+  place.copies_below = mark.find_below(vm_, place.entry.digest());
   return check_fresh(place);
 }
 
@@ -391,6 +432,27 @@ Result<> Fence::check_fresh(const Place& place) const {
   return fail(kRefused,
               "{} would run twice: this copy is stale, since the mark of {} shows a later run",
               name_, place.file.path());
+}
+
+// A VMM that runs the VM may have another lock in place of the VM's. A copy that the mark names
+// need not care, since that run has made it stale.
+Result<> Fence::check_no_other_lock(const Place& place, const Mark& mark) const {
+  if (place.names_copy || place.file.kind() != Kind::kImage || !place.entry.has_rival(mark))
+    return {};
+  if (mark.find_fresh(vm_, Copy::kLentLock) != nullptr) {
+    return fail(kRefused,
+                "{} would run twice: the mark of {} says that another VMM is resuming it. If that "
+                "one has died, remove the mark",
+                name_, place.file.path());
+  }
+  const Mark copies = mark.only_copies();
+  const Mark::Entry* latest = copies.latest(vm_);
+  const WholeLock found = place.file.whole_lock(vm_);
+  const bool is_anothers =
+      found.is_used
+          ? !found.is_the_vmms && latest != nullptr && latest->whole_lock().is_the_vmms
+          : image_locks_ == ImageLocks::kTheVmms && place.file.is_guarded_by_another_qemu(vm_);
+  return is_anothers ? refuse_as_locked(place) : Result<>();
 }
 
 Result<> Fence::refuse_as_locked(const Place& place) const {
@@ -424,7 +486,8 @@ void Fence::name_copy_where_missing() {
   has_copy_ = true;
   for (Place& place : places_) {
     if (place.names_copy || place.file.kind() == Kind::kBackingImage) continue;
-    if (place.entry.has_digest() && state_ != State::kRunning) continue;  // Its run will note that.
+    if (place.entry.digest() != 0 && state_ != State::kRunning)
+      continue;  // Its run will note that.
     Result<> noted = state_ == State::kRunning ? note_run_at(place) : note_pause_at(place);
     if (!noted) place.note(noted);
   }
@@ -433,8 +496,7 @@ void Fence::name_copy_where_missing() {
 
 // A VMM that locks its images itself may unplug one, whose file must not stay open.
 bool Fence::holds(const Place& place) const {
-  if (place.file.kind() == Kind::kBackingImage) return false;
-  if (lends_images_ && place.entry.locks_image()) return false;
+  if (place.file.kind() == Kind::kBackingImage || place.is_lent) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
          place.is_left_unguarded;

@@ -47,6 +47,7 @@ class Fence {
   // At a destination, before the state is loaded.
   Result<> expect(std::span<const std::byte> state);
   // For a VM that has come without that, by the VMM's own means. Any later run makes it stale.
+  // This includes let_go().
   void handle_arrival();
   // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.
   // Any later run makes it stale too. It fails as start() would.
@@ -72,11 +73,10 @@ class Fence {
   void handle_boot();
   void handle_stop();
   // For images that this VMM or an earlier one of the VM was seen to lock whole. Our lock is in the
-  // way of that one, which keeps a boot off as well. The first lets go of ours until the second,
-  // and returns whether there were any. Unless the VM has `started`, the second also looks for a
-  // run meanwhile, after which take() refuses this copy.
-  bool lend_images();
-  void reclaim_images(bool started);
+  // way of that one. The first lets go of ours until the second, which has to follow even if it
+  // fails. Once the run is noted, an entry in the mark keeps boots off meanwhile.
+  Result<> lend_images();
+  void reclaim_images();
   // Call it after set_disks() has added one. A VM that stands still gets only its entry there.
   void handle_plug();
 
@@ -90,9 +90,11 @@ class Fence {
   struct Place {
     MarkFile file;
     OwnEntry entry;
-    std::optional<Mark> first_seen;  // Of a backing image, which need not name the copy.
+    std::optional<Mark> first_seen;        // Of a backing image, which need not name the copy.
+    std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
     bool names_copy = false;
     bool owes_flush = false;
+    bool is_lent = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;
@@ -116,11 +118,14 @@ class Fence {
   Result<> lock(Place& place) const;
   Result<> learn(Place& place, const Mark& mark) const;
   Result<> check_fresh(const Place& place) const;
+  Result<> check_no_other_lock(const Place& place, const Mark& mark) const;
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
   Result<> refuse_as_locked(const Place& place) const;
 
   Result<> try_to_take();
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
+  std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
+  Result<> check_below_as_saved() PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
@@ -141,7 +146,6 @@ class Fence {
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
-  bool lends_images_ PF_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace pageferry::fence

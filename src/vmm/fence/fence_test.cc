@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/xattr.h>
 
+#include <fstream>
 #include <memory>
 #include <utility>
 
@@ -315,25 +316,38 @@ TEST_P(FenceTest, AFullMarkThatComesBackOldRefusesNothing) {
   }
 }
 
-TEST_P(FenceTest, AResumeThatFailsKeepsTheLock) {
+TEST_P(FenceTest, AVmmThatLocksNothingKeepsTheLockAsItResumes) {
   Vmm owner = boot();
-  EXPECT_FALSE(owner->lend_images());
+  ASSERT_TRUE(owner->lend_images());
   EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
 }
 
-TEST_P(FenceTest, OrTakesItBackFromAVmmThatLocksItsWholeImage) {
+TEST_P(FenceTest, NoBootGetsInWhileAVmmTakesALockOnItsWholeImage) {
   Fd own = lock_whole(shared_.write("disk", ""));
   pause(boot(), "state");
   own = {};
   Vmm owner = load("state");
-  ASSERT_TRUE(owner->start());
-  ASSERT_EQ(owner->lend_images(), uses_image());
-  owner->reclaim_images(/*started=*/false);
-  EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
-  if (!owner->lend_images()) return;
+  ASSERT_TRUE(owner->take());
+  for (int tries = 0; tries < 2; ++tries) {
+    ASSERT_TRUE(owner->lend_images());
+    owner->handle_start();
+    lock_whole(shared_ / "disk");
+    EXPECT_THAT(refusal(vmm()->start()), HasSubstr(uses_image() ? "is resuming" : "has locked"));
+    owner->reclaim_images();
+    EXPECT_THAT(refusal(vmm()->start()), HasSubstr("has locked"));
+  }
+  owner.reset();
   boot();
-  owner->reclaim_images(/*started=*/false);
-  EXPECT_THAT(refusal(owner->take()), HasSubstr("is stale"));
+}
+
+TEST_P(FenceTest, OneThatGetsInAllTheSameEndsItsTries) {
+  Fd own = lock_whole(shared_.write("disk", ""));
+  Vmm owner = boot();
+  own = {};
+  ASSERT_TRUE(owner->lend_images());
+  vmm()->handle_boot();
+  owner->reclaim_images();
+  EXPECT_EQ(refusal(owner->lend_images()).contains("is stale"), uses_image());
 }
 
 INSTANTIATE_TEST_SUITE_P(Homes, FenceTest,
@@ -363,6 +377,17 @@ TEST(Fence, AVmmMayLockItsWholeImageItself) {
   ASSERT_TRUE(source.start() && source.begin_pause() && source.handle_saved(bytes("state")));
   ASSERT_TRUE(other.expect(bytes("state")) && other.start());
   EXPECT_THAT(refusal(source.start()), HasSubstr("is stale"));
+}
+
+TEST(Fence, AnotherFileOfTheVmsNameIsLeftAlone) {
+  for (const std::string& text : {std::string("memory=4G"), std::string(4096, '\0')}) {
+    ScratchDir storage;
+    std::ifstream file(storage.write("db", text));
+    Fence fence("db", 0, Fence::ImageLocks::kOurs, storage.path());
+    EXPECT_TRUE(fence.start());
+    EXPECT_THAT(fence.why_none(), HasSubstr("other than a mark"));
+    EXPECT_EQ(std::string(std::istreambuf_iterator(file), {}), text);
+  }
 }
 
 TEST(Fence, TicketsTellNamesakesApart) {

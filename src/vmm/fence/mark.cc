@@ -16,20 +16,40 @@ uint32_t serial_of(const Mark::Entry& entry) {
 
 bool is_saved(const Mark::Entry& entry) { return entry.copy.digest % 2 != 0; }
 
-constexpr uint64_t kLocksImage = 4;  // In a number that has a serial.
+// Such an entry's digest has the upper half of the state's, and then the count.
+constexpr int kCountShift = 3;
+
+auto tells_of_below(uint32_t vm) {
+  return [vm](const Mark::Entry& one) {
+    return one.vm == vm && one.copy.digest % (1 << kCountShift) == Copy::kBelow;
+  };
+}
+
+// In a number that has a serial.
+constexpr uint64_t kUsesWholeLock = 4;
+constexpr uint64_t kOwnsWholeLock = 8;
 
 }  // namespace
 
 static_assert(std::has_unique_object_representations_v<Mark> && sizeof(Mark) == 776);
 
-bool Mark::Entry::locks_image() const {
-  return serial_of(*this) != 0 && (copy.number & kLocksImage) != 0;
+WholeLock Mark::Entry::whole_lock() const {
+  if (serial_of(*this) == 0) return {};
+  return {(copy.number & kUsesWholeLock) != 0, (copy.number & kOwnsWholeLock) != 0};
 }
 
 Mark Mark::parse(std::span<const std::byte> bytes) {
   Mark found;
   if (bytes.size() == sizeof found) std::memcpy(&found, bytes.data(), sizeof found);
   return found.format_ == Mark().format_ ? found : Mark();
+}
+
+bool Mark::may_replace(std::span<const std::byte> bytes) {
+  const Mark empty;
+  const size_t compared = std::min(bytes.size(), sizeof empty.format_);
+  return bytes.size() <= sizeof empty &&
+         (std::ranges::equal(bytes.first(compared), empty.bytes().first(compared)) ||
+          std::ranges::count(bytes, std::byte{0}) == std::ssize(bytes));
 }
 
 Mark Mark::merge(Mark one, Mark other) {
@@ -89,10 +109,24 @@ Mark Mark::only_copies() const {
   return copies;
 }
 
+uint32_t Mark::count_copies(uint32_t vm) const {
+  const Mark copies = only_copies();
+  const Entry* entry = copies.latest(vm);
+  return entry != nullptr ? serial_of(*entry) : 0;
+}
+
+std::optional<uint32_t> Mark::find_below(uint32_t vm, uint64_t digest) const {
+  const auto* found = std::ranges::find_if(entries_, tells_of_below(vm));
+  if (found == entries_.end() || found->copy.digest >> 32 != digest >> 32) return {};
+  return static_cast<uint32_t>(found->copy.digest) >> kCountShift;
+}
+
 uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
 
-uint64_t Mark::draw_number(uint32_t random, bool locks_image) const {
-  return uint64_t{last_serial() + 1} << 32 | random << 3 | (locks_image ? kLocksImage : 0) | 2;
+uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock) const {
+  return uint64_t{last_serial() + 1} << 32 | random << 4 |
+         (whole_lock.is_used ? kUsesWholeLock : 0) | (whole_lock.is_the_vmms ? kOwnsWholeLock : 0) |
+         2;
 }
 
 // The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.
@@ -112,6 +146,20 @@ void Mark::note(uint32_t vm, Copy copy) {
   }
   std::shift_right(entries_.begin(), entries_.begin() + least_needed() + 1, 1);
   entries_.front() = {.copy = copy, .vm = vm};
+}
+
+void Mark::note_loan(uint32_t vm) {
+  const Copy loan{.digest = Copy::kLentLock};
+  if (find(vm, loan) == nullptr) note(vm, {draw_number(0, {}), loan.digest});
+  entries_[index_of(vm, loan)].is_stale = 0;
+}
+
+void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {
+  const auto* found = std::ranges::find_if(entries_, tells_of_below(vm));
+  const Copy entry{found != entries_.end() ? found->copy.number : draw_number(0, {}),
+                   digest >> 32 << 32 | copies << kCountShift | Copy::kBelow};
+  note(vm, entry);
+  entries_[index_of(vm, entry)].is_stale = 1;
 }
 
 void Mark::make_stale_but(uint32_t vm, uint64_t number) {

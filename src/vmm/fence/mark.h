@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 namespace pageferry::fence {
@@ -15,9 +16,19 @@ struct Copy {
 
   // The disks as they stand, which a boot has read. All boots that wait share one such entry.
   static constexpr uint64_t kOpenedDisks = 2;
+  // While this is fresh, it stands in for the lock of a VMM that is taking one of its own.
+  static constexpr uint64_t kLentLock = 4;
+  // In the lowest bits, of an entry that is no copy: see Mark::note_below().
+  static constexpr uint64_t kBelow = 6;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
+};
+
+// What has been seen of a lock on a whole image while a VMM of the VM had that.
+struct WholeLock {
+  bool is_used = false;
+  bool is_the_vmms = false;  // And not that of a process which serves the disk.
 };
 
 // What shared storage holds for the fence: the latest copies, and whether another has run since
@@ -30,13 +41,14 @@ class Mark {
     uint32_t vm = 0;
     uint32_t is_stale = 0;
 
-    // Whether the VM's VMMs lock the whole image by themselves.
-    bool locks_image() const;
+    WholeLock whole_lock() const;
     bool operator==(const Entry&) const = default;
   };
 
   // Bytes that are no mark give an empty one.
   static Mark parse(std::span<const std::byte> bytes);
+  // Whether a file with just these bytes has a mark, the start of one, or room for one.
+  static bool may_replace(std::span<const std::byte> bytes);
   // Of two versions of a mark, the later one, with what the other knows of its entries.
   static Mark merge(Mark one, Mark other);
   std::span<const std::byte> bytes() const { return std::as_bytes(std::span(this, 1)); }
@@ -56,10 +68,19 @@ class Mark {
   // What is left without the entries that tell of no run or pause.
   Mark only_copies() const;
 
+  // It rises with each copy of the VM that is added.
+  uint32_t count_copies(uint32_t vm) const;
+  // What note_below() was last told, if that was of this state.
+  std::optional<uint32_t> find_below(uint32_t vm, uint64_t digest) const;
+
   // For an entry that is about to be added.
-  uint64_t draw_number(uint32_t random, bool locks_image) const;
+  uint64_t draw_number(uint32_t random, WholeLock whole_lock) const;
   // Adds the copy, or gives one that is there its digest.
   void note(uint32_t vm, Copy copy);
+  // Adds the VM's one entry for Copy::kLentLock, or makes it fresh again.
+  void note_loan(uint32_t vm);
+  // The sum of count_copies() over the backing images, as the state with that digest was saved.
+  void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
   // `number` is that of the one copy of the VM to be spared, or 0.
   void make_stale_but(uint32_t vm, uint64_t number);
 

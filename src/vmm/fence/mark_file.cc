@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "os/wait.h"
+#include "vmm/fence/own_locks.h"
 
 namespace pageferry::fence {
 namespace {
@@ -93,10 +94,13 @@ Result<> MarkFile::probe() const {
   const MarkFile unlocked = PF_TRY(open());
   const Mark mark = PF_TRY(unlocked.read());
   PF_TRY(unlocked.check_is_sound());
-  if (kind_ != Kind::kImage || mark != Mark()) return {};
-  const int made =
-      ::fsetxattr(unlocked.file_.get(), kAttribute, mark.bytes().data(), sizeof mark, XATTR_CREATE);
-  return made == 0 || errno == EEXIST ? Result<>() : fail_at("writing the mark of");
+  if (mark != Mark()) return {};
+  const int file = unlocked.file_.get();
+  const bool has_room =
+      kind_ == Kind::kOwnFile
+          ? ::fallocate(file, 0, 0, sizeof mark) == 0 || (errno != ENOSPC && errno != EDQUOT)
+          : ::fsetxattr(file, kAttribute, &mark, sizeof mark, XATTR_CREATE) == 0 || errno == EEXIST;
+  return has_room ? Result<>() : fail_at("writing the mark of");
 }
 
 int64_t MarkFile::file_system() const {
@@ -104,19 +108,23 @@ int64_t MarkFile::file_system() const {
   return ::statfs(path_.c_str(), &about) == 0 ? about.f_type : 0;
 }
 
-// A writer's lock that begins lower than ours is that of a VMM which locks whole images. If that is
-// not this one, it keeps this one off by itself.
+// A writer's lock that begins lower than ours is that of a VMM which locks whole images.
 MarkFile::Holder MarkFile::find_holder(uint32_t vm) const {
   const std::optional<struct flock> other = find_lock(file_, kFirstLockedByte + vm);
   if (!other) return Holder::kNobody;
   if (other->l_start >= kFirstLockedByte) return Holder::kAnotherVmm;
   if (other->l_type == F_RDLCK) return Holder::kAReader;
-  return kind_ == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kThisVmm;
+  return kind_ == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kAWriter;
 }
 
-bool MarkFile::is_locked_whole(uint32_t vm) const {
-  const Result<MarkFile> unlocked = open();
-  return unlocked && unlocked->find_holder(vm) == Holder::kThisVmm;
+WholeLock MarkFile::find_whole_lock(uint32_t vm) const {
+  const Result<MarkFile> opened = open();
+  return opened ? opened->whole_lock(vm) : WholeLock();
+}
+
+WholeLock MarkFile::whole_lock(uint32_t vm) const {
+  if (find_holder(vm) != Holder::kAWriter) return {};
+  return {.is_used = true, .is_the_vmms = own_locks_on(file_).contains(0)};
 }
 
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
@@ -171,7 +179,7 @@ Result<> MarkFile::take_lock(uint32_t vm, bool beside_a_reader) {
       break;
     }
     const Holder holder = find_holder(vm);
-    if (holder == Holder::kThisVmm) return {};
+    if (holder == Holder::kAWriter) return {};
     if (now() >= deadline || (holder == Holder::kAReader && !beside_a_reader))
       return fail(Error::Kind::kRefused, "{} is locked", path_);
     if (holder == Holder::kAReader) type = F_RDLCK;
@@ -218,24 +226,29 @@ Result<Mark> MarkFile::read() const {
   Result<Mark> attribute = read_attribute();
   if (kind_ != Kind::kOwnFile || (!attribute && attribute.error().kind == Error::Kind::kFailed))
     return attribute;
-  std::array<std::byte, sizeof(Mark)> bytes;
-  const ssize_t got = ::pread(file_.get(), bytes.data(), bytes.size(), 0);
+  std::array<std::byte, sizeof(Mark) + 1> room;
+  const ssize_t got = ::pread(file_.get(), room.data(), room.size(), 0);
   if (got < 0) return fail_at("reading the mark of");
-  return Mark::merge(attribute.value_or(Mark()), Mark::parse(std::span(bytes).first(got)));
+  const std::span bytes = std::span(room).first(got);
+  if (!Mark::may_replace(bytes))
+    return fail(Error::Kind::kNotFound, "{} holds something other than a mark", path_);
+  return Mark::merge(attribute.value_or(Mark()), Mark::parse(bytes));
 }
 
-// A mark never changes its size, so only the first needs room.
+// A mark never changes its size, so only the first needs room. The data goes first, or storage with
+// room for only the attribute would have a mark that can never be rewritten.
 Result<> MarkFile::write(const Mark& mark) const {
   if (!is_writable(file_)) return check_is_sound();
   const std::span bytes = mark.bytes();
+  if (kind_ == Kind::kOwnFile) {
+    const ssize_t written = ::pwrite(file_.get(), bytes.data(), bytes.size(), 0);
+    if (written >= 0) errno = ENOSPC;
+    if (written != std::ssize(bytes)) return fail_at("writing the mark of");
+  }
   if (::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) != 0 &&
       (kind_ != Kind::kOwnFile || kind_of(errno) == Error::Kind::kFailed))
     return fail_at("writing the mark of");
-  if (kind_ != Kind::kOwnFile) return {};
-  const ssize_t written = ::pwrite(file_.get(), bytes.data(), bytes.size(), 0);
-  if (written == std::ssize(bytes)) return {};
-  if (written >= 0) errno = ENOSPC;
-  return fail_at("writing the mark of");
+  return {};
 }
 
 // A guest's own flushes leave attributes out. A file of our own is written through.
@@ -251,6 +264,13 @@ Result<> MarkFile::check_is_sound() const {
 
 bool MarkFile::is_guarded_by_qemu() const {
   return find_lock(file_, kQemusWriteByte) && find_lock(file_, kQemusUnsharedWriteByte);
+}
+
+// Unless our own lock shows, as it does not on FUSE, nothing is known of QEMU's.
+bool MarkFile::is_guarded_by_another_qemu(uint32_t vm) const {
+  if (!is_guarded_by_qemu()) return false;
+  const std::set<off_t> own = own_locks_on(file_);
+  return own.contains(kFirstLockedByte + vm) && *own.begin() > kQemusWriteByte;
 }
 
 }  // namespace pageferry::fence

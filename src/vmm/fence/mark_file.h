@@ -22,7 +22,7 @@ class MarkFile {
   Kind kind() const { return kind_; }
   const std::string& path() const { return path_; }
 
-  // Whether it looks as if it could keep a mark. An image without one is given an empty one, since
+  // Whether it looks as if it could keep a mark. A file without one is given an empty one, since
   // that needs room.
   Result<> probe() const;
 
@@ -30,10 +30,10 @@ class MarkFile {
   int64_t file_system() const;
 
   // Who is in the way of the VM's lock. A reader's lock on the whole file hides any other.
-  enum class Holder : uint8_t { kNobody, kAnotherVmm, kAReader, kThisVmm };
+  enum class Holder : uint8_t { kNobody, kAnotherVmm, kAReader, kAWriter };
 
   // Whether a writer has locked all of it, as some VMMs do while their VM runs.
-  bool is_locked_whole(uint32_t vm) const;
+  WholeLock find_whole_lock(uint32_t vm) const;
 
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
@@ -65,6 +65,9 @@ class MarkFile {
   Result<> check_is_sound() const;
   // Whether a QEMU keeps other writers off it. With `share-rw` or `locking=off` none does.
   bool is_guarded_by_qemu() const;
+  // These two may read the whole table of the process's files.
+  bool is_guarded_by_another_qemu(uint32_t vm) const;
+  WholeLock whole_lock(uint32_t vm) const;
 
  private:
   Result<MarkFile> open() const;

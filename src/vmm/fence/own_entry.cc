@@ -21,7 +21,8 @@ bool OwnEntry::follow(const Mark& mark) {
   copy_.number = entry->copy.number;
   if (copy_.digest == 0) copy_.digest = entry->copy.digest;
   if (!first_named_in_) first_named_in_ = mark;
-  locks_image_ |= entry->locks_image();
+  whole_lock_.is_used |= entry->whole_lock().is_used;
+  whole_lock_.is_the_vmms |= entry->whole_lock().is_the_vmms;
   return entry->is_stale != 0;
 }
 
@@ -63,7 +64,7 @@ void OwnEntry::make_others_stale(Mark& mark) const {
 void OwnEntry::add(Mark& mark, uint64_t digest) {
   auto random = static_cast<uint32_t>(now().time_since_epoch() / 1ns);
   std::ignore = ::getrandom(&random, sizeof random, 0);
-  drawn_ = mark.draw_number(random, locks_image_);
+  drawn_ = mark.draw_number(random, whole_lock_);
   mark.note(vm_, {drawn_, digest});
 }
 

@@ -10,15 +10,14 @@ namespace pageferry::fence {
 // guest runs, so a stop needs no write, and any later run elsewhere makes it stale.
 class OwnEntry {
  public:
-  explicit OwnEntry(uint32_t vm, bool locks_image = false) : vm_(vm), locks_image_(locks_image) {}
+  explicit OwnEntry(uint32_t vm, WholeLock whole_lock = {}) : vm_(vm), whole_lock_(whole_lock) {}
 
-  // Whether the VMM locks the whole image by itself. A destination also learns that from the entry
-  // of its source.
-  bool locks_image() const { return locks_image_; }
+  // A destination also learns this from the entry of its source.
+  WholeLock whole_lock() const { return whole_lock_; }
 
   // The copy is that saved state, which other VMMs may hold too.
   void set_digest(uint64_t digest) { copy_.digest = digest; }
-  bool has_digest() const { return copy_.digest != 0; }
+  uint64_t digest() const { return copy_.digest; }
 
   // Call it with every mark that is read or written. Returns whether that shows a later run: it
   // says so, or later entries have pushed this one out. So a mark that is old, missing or was
@@ -39,7 +38,7 @@ class OwnEntry {
   void add(Mark& mark, uint64_t digest);
 
   uint32_t vm_;
-  bool locks_image_;
+  WholeLock whole_lock_;
   Copy copy_;
   uint64_t drawn_ = 0;  // It becomes the copy's number once a mark has it.
   std::optional<Mark> first_named_in_;

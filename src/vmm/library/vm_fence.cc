@@ -16,8 +16,13 @@ VmFence::VmFence(const pageferry_options& options) : options_(options) {
 }
 
 VmFence::~VmFence() {
-  end_of_renewal_.set_value();
+  end();
   if (renewal_.joinable()) renewal_.join();
+}
+
+void VmFence::end() {
+  on_overtaken_.store(nullptr);
+  if (!std::exchange(has_ended_, true)) ending_.set_value();
 }
 
 Result<> VmFence::use(auto step) { return fence_ ? retry_if_short(step) : Result<>(); }
@@ -33,13 +38,21 @@ void VmFence::find_disks() {
 // If no thread can be had, the next move tries again.
 void VmFence::keep_renewing() {
   std::ignore = fail_if_short([this] {
-    end_of_renewal_ = {};
-    renewal_ = start_library_thread("pf-fence", [this, end = end_of_renewal_.get_future()] {
-      while (end.wait_for(Fence::kRenewalInterval) == std::future_status::timeout) {
-        std::ignore = use([this] { return fence_->renew(); });
-      }
-    });
+    renewal_ = start_library_thread("pf-fence", [this] { renew_until_end(); });
     return Result<>();
+  });
+}
+
+void VmFence::renew_until_end() {
+  while (end_.wait_for(Fence::kRenewalInterval) == std::future_status::timeout) {
+    if (use([this] { return fence_->renew(); })) continue;
+    on_overtaken_.with([](const std::function<void()>& call) {
+      if (call) call();
+    });
+  }
+  retry_if_short([this] {
+    fence_->reclaim_images();
+    fence_->handle_stop();
   });
 }
 
@@ -87,15 +100,19 @@ void VmFence::will_run() {
   if (fence_) retry_if_short([this] { fence_->handle_start(); });
 }
 
-// A VMM that locks a whole image fails on our lock. The first call is made with that all the same,
-// since a destination need not lock as its source did.
 int VmFence::resume() {
-  int status = options_.callbacks.resume(options_.context);
-  if (status == 0 || !fence_ || !retry_if_short([this] { return fence_->lend_images(); }))
-    return status;
-  status = options_.callbacks.resume(options_.context);
-  retry_if_short([&] { fence_->reclaim_images(status == 0); });
+  if (!fence_) return options_.callbacks.resume(options_.context);
+  const Result<> lent = use([this] { return fence_->lend_images(); });
+  const int status = lent ? options_.callbacks.resume(options_.context) : -EIO;
+  retry_if_short([this] { fence_->reclaim_images(); });
   return status;
+}
+
+bool VmFence::pause_if_overtaken() {
+  if (use([this] { return fence_->renew(); }) || options_.callbacks.pause(options_.context) != 0)
+    return false;
+  retry_if_short([this] { fence_->handle_stop(); });
+  return true;
 }
 
 void VmFence::give_up() {

@@ -30,15 +30,27 @@ class VmFence {
   // Calls the VMM's `resume`, and returns its status.
   int resume();
 
+  // `call` hears, on another thread, that the VM may have been started elsewhere while it runs
+  // here. It has to have the callback thread call the second, which returns whether it paused the
+  // VM.
+  void on_overtaken(std::function<void()> call) { on_overtaken_.store(std::move(call)); }
+  bool pause_if_overtaken();
+  // The VM has been detached. Its locks go, even if a callback never returns. This does not wait.
+  void end();
+
  private:
   Result<> use(auto step);
   void find_disks();
   void keep_renewing();
+  void renew_until_end();
 
   const pageferry_options options_;  // Only its callbacks and flags last.
   std::optional<fence::Fence> fence_;
   Fd answer_;
-  std::promise<void> end_of_renewal_;
+  Synchronized<std::function<void()>> on_overtaken_;
+  bool has_ended_ = false;
+  std::promise<void> ending_;
+  std::future<void> end_ = ending_.get_future();
   std::thread renewal_;
 };
 

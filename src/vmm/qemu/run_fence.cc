@@ -6,6 +6,7 @@
 #include <climits>
 #include <thread>
 
+#include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/inventory.h"
 #include "vmm/qemu/safety.h"
 
@@ -67,6 +68,12 @@ Result<> RunFence::take_for_opening_disks() {
 
 void RunFence::handle_machine_built() {
   streams_.install();
+  shutdown_.notify = [](Notifier* notifier, void*) {
+    MemoryPatience patience;
+    static_cast<RunFence*>(notifier->context)->handle_shutdown();
+    return 0;
+  };
+  if (link_.check()) on_shutdown_(&shutdown_);
   if (!is_of_a_boot_) return;
   if (Result<> noted = catching([this] { return note_tables(); }); !noted) {
     say(noted.error().message);
@@ -81,6 +88,17 @@ Result<> RunFence::note_tables() {
   if (disks && !disks->have_tables) return {};
   use_disks(disks);
   return handle_opening();
+}
+
+// As it closes an image that it holds, QEMU stores bitmaps and frees clusters by its own tables.
+void RunFence::handle_shutdown() {
+  if (runs_()) return;
+  const Result<Files> disks = list_disks();
+  if (!disks || !disks->have_tables || block_layer::has_inactive()) return;
+  if (const Result<> is_fresh = check(); !is_fresh) {
+    say({"QEMU exits without closing its disks, since ", is_fresh.error().message});
+    ::_exit(EXIT_SUCCESS);
+  }
 }
 
 void RunFence::find_disks() {

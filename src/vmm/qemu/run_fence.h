@@ -36,6 +36,7 @@ class RunFence final : public fence::Fence {
  private:
   // QEMU calls these with its big lock.
   void handle_machine_built();
+  void handle_shutdown();
   Result<> note_tables();
   Result<> admit_cont();
   Result<> admit_stream();
@@ -59,12 +60,15 @@ class RunFence final : public fence::Fence {
   void* (*make_arguments_)() = link_("qdict_new");
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
+  bool (*runs_)() = link_("runstate_is_running");
+  void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
   void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
   void (*ask_to_stop_)(int state) = link_("qemu_system_vmstop_request");
 
   Gate& gate_;
   const Exports qemu_;
   Notifier machine_built_{.context = this};
+  Notifier shutdown_{.context = this};
   StreamCheck streams_{gate_, [this] { return admit_stream(); }};
   bool is_of_a_boot_ = false;
   bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.

@@ -1,0 +1,11 @@
+# A stale QEMU overwrites the true VM's data as it exits
+
+**Fixed.** Cost: a QEMU whose guest stands still reads the mark as it exits. If it may not run, or the fence fails, it ends as if killed, and leaves its persistent bitmaps inconsistent.
+
+Found by an independent tester, with a fence directory and a qcow2 on storage without locks. `virsh destroy` of the refused copy, as the manual advises, stored its bitmap over clusters that the true VM had flushed.
+
+**Cause.** The fence stood only ahead of starts. QEMU also writes as it closes an image, by tables that were old.
+
+**Fix.** At a request to shut down, a QEMU that holds such images asks the fence as for a `cont`, and exits at once if that fails. A source that has moved its VM holds none, and cleans up as usual.
+
+**Tests.** `test_a_stale_copy_does_not_close_them` and `test_a_fresh_one_does` in [test_fence_exits.py](../../../tests/test_fence_exits.py).

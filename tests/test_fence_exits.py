@@ -1,0 +1,57 @@
+"""A QEMU that may not run the VM writes nothing to its disks."""
+
+import subprocess
+
+import pytest
+import test_qemu_fence_stops
+from libvirt import Cloud, VirshError
+from test_fence_waiting_boots import unlocked
+from test_qemu_fence_boots import create, make_look_in_use
+from test_qemu_fence_stops import domain_with_a_directory, stopped
+
+pytestmark = pytest.mark.heavy
+directory = test_qemu_fence_stops.directory
+
+
+@pytest.fixture
+def image(rig):
+    """With a bitmap, which QEMU stores as it closes it."""
+    file = create(rig.directory / "disk.qcow2")
+    subprocess.run(["qemu-img", "bitmap", "--add", file, "backup"], check=True)
+    return file
+
+
+def write(vm, pattern, where):
+    for command in f"write -P {pattern} {where}", "flush":
+        vm.human(f'qemu-io virtio0 "{command}"')
+
+
+def shut_down(vm):
+    vm.process.signal(15)
+    assert vm.process.wait() == 0
+
+
+def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, directory, image):
+    write(stale := stopped(rig, a, qemu, *unlocked(image)), 1, "0 64k")
+    write(stopped(rig, b, qemu, *unlocked(image)), 2, "64k 512k")
+    before = image.read_bytes()
+    shut_down(stale)
+    assert image.read_bytes() == before
+
+
+def test_a_fresh_one_does(rig, a, qemu, directory, image):
+    shut_down(stopped(rig, a, qemu, *unlocked(image)))
+    assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
+
+
+def test_a_restore_is_refused_before_it_takes_them(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    domain, twin = domain_with_a_directory(rig, cloud)
+    alpha.virsh("create", domain.xml())
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    before = make_look_in_use(own := domain.disk)
+    domain.fields["disk"] = twin
+    beta.virsh("create", domain.xml())
+    with pytest.raises(VirshError, match="would run twice"):
+        alpha.virsh("restore", saved)
+    assert own.read_bytes() == before
