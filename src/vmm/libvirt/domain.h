@@ -84,6 +84,8 @@ class Domain {
   virtual void give_stream_to_qemu(std::string_view line) = 0;
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
+  // Fails if the VM runs elsewhere, and otherwise keeps it from starting there until adopt_vm().
+  virtual Result<> take_for_restore() = 0;
 
   // Memory may have been plugged in or out. If so, the VM is attached anew, which frees what has
   // gone. Returns false if that has to wait, since the agent may still have a migration of it.

@@ -41,6 +41,7 @@ class ManagedVm final : private qemu::Manager {
   void allow_taking() { may_take_ = true; }
   void restore_settings();
   Result<> take_disks();
+  Result<> take_for_restore();
   void adopt_vm();
   bool follow_memory();
   void finish();

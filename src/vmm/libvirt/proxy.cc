@@ -72,6 +72,7 @@ class Proxy final : private Domain {
   Result<> take_disks() override { return vm_.take_disks(); }
   void give_stream_to_qemu(std::string_view line) override;
   void adopt_vm() override { vm_.adopt_vm(); }
+  Result<> take_for_restore() override { return vm_.take_for_restore(); }
   bool follow_memory() override { return vm_.follow_memory(); }
   void finish() override;
 
