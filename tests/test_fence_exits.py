@@ -5,7 +5,10 @@ import subprocess
 import pytest
 import test_qemu_fence_stops
 from libvirt import Cloud, VirshError
+from qemu.versions import QEMU
+from test_fence_changes import assert_boot_is_refused, drive
 from test_fence_waiting_boots import unlocked
+from test_qemu_fence import loaded
 from test_qemu_fence_boots import create, make_look_in_use
 from test_qemu_fence_stops import domain_with_a_directory, stopped
 
@@ -31,7 +34,7 @@ def shut_down(vm):
     assert vm.process.wait() == 0
 
 
-def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, directory, image):
+def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, image):
     write(stale := stopped(rig, a, qemu, *unlocked(image)), 1, "0 64k")
     write(stopped(rig, b, qemu, *unlocked(image)), 2, "64k 512k")
     before = image.read_bytes()
@@ -42,6 +45,28 @@ def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, directory, image):
 def test_a_fresh_one_does(rig, a, qemu, directory, image):
     shut_down(stopped(rig, a, qemu, *unlocked(image)))
     assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
+
+
+@pytest.mark.parametrize("kind", ["bitmap", "lazy refcounts"])
+def test_no_boot_opens_them_beside_a_stopped_guest(rig, a, b, qemu, directory, image, kind):
+    if kind == "lazy refcounts":
+        command = ["qemu-img", "create", "-qfqcow2", "-olazy_refcounts=on", image, "1M"]
+        subprocess.run(command, check=True)
+    write(vm := stopped(rig, a, qemu, *unlocked(image)), 1, "0 64k")
+    before = image.read_bytes()
+    assert_boot_is_refused(rig, b, *unlocked(image), "-S")
+    assert image.read_bytes() == before
+    shut_down(vm)
+    stopped(rig, b, qemu, *unlocked(image))
+
+
+def test_nor_in_a_blackout(rig, a, b, directory, image):
+    with loaded(rig, a, b, QEMU, drive(image)) as (_, arriving, move, relay):
+        assert_boot_is_refused(rig, rig.host("c"), *drive(image), "-S")
+        relay.release()
+        assert b.wait(move).outcome == "completed"
+    (bitmap,) = arriving.monitor.execute("query-block")[0]["inserted"]["dirty-bitmaps"]
+    assert not bitmap.get("inconsistent")
 
 
 def test_a_restore_is_refused_before_it_takes_them(rig):

@@ -86,6 +86,15 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   }
 }
 
+Result<> Fence::check_may_open() {
+  ScopedLock lock(mutex_);
+  if (own_file_.empty() || !places_.front().file.is_reserved()) return {};
+  return fail(kRefused,
+              "{} would run twice: another VMM has it stopped or paused, and to open its images "
+              "would damage them. End that VMM first",
+              name_);
+}
+
 void Fence::probe() {
   ScopedLock lock(mutex_);
   for (Place& place : places_) {
@@ -140,7 +149,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
     Result<> looked = look_at(place);
     return !looked && looked.error().kind == kPending ? Result<>() : looked;
   });
-  sum_up_troubles();
+  unlock_unheld();
   return seen ? check_below_as_saved() : seen;
 }
 
@@ -503,6 +512,9 @@ bool Fence::holds(const Place& place) const {
 }
 
 void Fence::unlock_unheld() {
+  if (state_ == State::kStopped && has_copy_ && has_fragile_disks_ && !reservation_ &&
+      !own_file_.empty())
+    reservation_ = places_.front().file.reserve();
   for (Place& place : places_) {
     if (!holds(place)) place.file.unlock();
   }

@@ -36,6 +36,10 @@ class Fence {
   // older than a snapshot marks one of those.
   void set_disks(const std::vector<std::string>& paths,
                  const std::vector<std::string>& backing = {});
+  // Whether a boot would write to the disks merely as it opens them. If so, a copy that stands
+  // still reserves them in the directory, and the second fails for a boot that has taken the VM.
+  void set_fragile(bool are_fragile) { has_fragile_disks_ = are_fragile; }
+  Result<> check_may_open();
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
   // Takes such a look.
@@ -140,11 +144,13 @@ class Fence {
   const std::string own_file_;  // In the directory, if there is one.
   Synchronized<std::string> why_none_;
   std::atomic<bool> is_given_up_ = false;
+  std::atomic<bool> has_fragile_disks_ = false;
 
   CheckedMutex mutex_;
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
+  Fd reservation_ PF_GUARDED_BY(mutex_);
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

@@ -19,6 +19,7 @@ namespace {
 // Far from the bytes that QEMU and virtlockd lock, and from all data: SMB's locks bar I/O.
 constexpr off_t kFirstLockedByte = off_t{1} << 62;
 constexpr off_t kTurnsByte = kFirstLockedByte - 2;
+constexpr off_t kReservationsByte = kFirstLockedByte - 3;
 // QEMU's file-posix.c locks these bytes while it writes, and while it shares that with nobody. A
 // backup that only reads locks the second too.
 constexpr off_t kQemusWriteByte = 101;
@@ -125,6 +126,18 @@ WholeLock MarkFile::find_whole_lock(uint32_t vm) const {
 WholeLock MarkFile::whole_lock(uint32_t vm) const {
   if (find_holder(vm) != Holder::kAWriter) return {};
   return {.is_used = true, .is_the_vmms = own_locks_on(file_).contains(0)};
+}
+
+Fd MarkFile::reserve() const {
+  Result<MarkFile> opened = open();
+  if (!opened || !set_lock(opened->file_, F_RDLCK, kReservationsByte)) return {};
+  return std::move(opened->file_);
+}
+
+// A lock that begins lower is a reader's, on all of the file.
+bool MarkFile::is_reserved() const {
+  const std::optional<struct flock> other = find_lock(file_, kReservationsByte);
+  return other && other->l_start == kReservationsByte;
 }
 
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {

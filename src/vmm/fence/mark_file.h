@@ -35,6 +35,10 @@ class MarkFile {
   // Whether a writer has locked all of it, as some VMMs do while their VM runs.
   WholeLock find_whole_lock(uint32_t vm) const;
 
+  // Takes a shared lock that only is_reserved() heeds. It lasts as long as the descriptor, which is
+  // empty if that has failed.
+  Fd reserve() const;
+
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
     Mark mark;
@@ -61,6 +65,7 @@ class MarkFile {
   Result<> write(const Mark& mark) const;
   // Makes what was written outlast a crash of this host.
   Result<> flush() const;
+  bool is_reserved() const;
   // Whether it could be locked, and opened for writing.
   Result<> check_is_sound() const;
   // Whether a QEMU keeps other writers off it. With `share-rw` or `locking=off` none does.

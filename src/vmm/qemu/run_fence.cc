@@ -24,6 +24,13 @@ bool is_disk_to_mark(const Json& drive) {
          drive.contains("inserted") && !drive["inserted"].value("ro", false);
 }
 
+// QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so.
+bool is_written_as_it_opens(const Json& inserted) {
+  auto is_stored = [](const Json& bitmap) { return bitmap.value("persistent", false); };
+  return inserted.value(Json::json_pointer("/image/format-specific/data/lazy-refcounts"), false) ||
+         std::ranges::any_of(inserted.value("dirty-bitmaps", Json::array()), is_stored);
+}
+
 bool has_tables(const Json& image) {
   constexpr std::array kFormats{"qcow2", "qcow", "qed", "vmdk", "vdi", "vhdx", "vpc", "parallels"};
   return std::ranges::count(kFormats, image.value("format", "")) > 0;
@@ -63,7 +70,10 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
 
 Result<> RunFence::take_for_opening_disks() {
   is_of_a_boot_ = true;
-  return catching([this] { return take(); });
+  return catching([this]() -> Result<> {
+    PF_TRY(take());
+    return check_may_open();
+  });
 }
 
 void RunFence::handle_machine_built() {
@@ -176,8 +186,9 @@ void RunFence::renew_or_stop() {
 }
 
 void RunFence::use_disks(const Result<Files>& files) {
-  if (files) return set_disks(files->written, files->backing);
-  say({"the fence keeps to the disks that it knows: ", files.error().message});
+  if (!files) return say({"the fence keeps to the disks that it knows: ", files.error().message});
+  set_fragile(files->are_fragile);
+  set_disks(files->written, files->backing);
 }
 
 // No monitor can be asked while QEMU starts the VM.
@@ -197,6 +208,7 @@ Result<RunFence::Files> RunFence::list_disks() {
     for (const Json& drive : drives) {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");
+      files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
       files.written.push_back(file_of(*image));
       files.have_tables |= has_tables(*image);
       while (image->contains("backing-image")) {  // That is also what lies below a filter.

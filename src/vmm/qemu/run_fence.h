@@ -46,6 +46,7 @@ class RunFence final : public fence::Fence {
   struct Files {
     std::vector<std::string> written, backing;
     bool have_tables = false;
+    bool are_fragile = false;
   };
   Result<Files> list_disks();
   void use_disks(const Result<Files>& files);
