@@ -333,9 +333,10 @@ int pageferry_page_is_here(const pageferry_vm* vm, const void* address);
  * thread may call it, and it does not wait. */
 void pageferry_note_running(pageferry_vm* vm, int runs);
 
-/* With 1: the guest has powered off, or the VMM has been told to exit. If it does exit before a
- * migration has paused the VM, that is cancelled, and the VM is not called lost. With 0: the VM
- * starts again after all. Any thread may call it, and it does not wait. */
+/* With 1: the guest has powered off, or the VMM has been told to exit. If it does exit, the VM is
+ * not called lost: a migration that has yet to save it is cancelled, and one that has resumed it
+ * here is completed. So do not say it of an exit that a failing migration has caused. With 0: the
+ * VM starts again after all. Any thread may call it, and it does not wait. */
 void pageferry_note_shutdown(pageferry_vm* vm, int is_shut_down);
 
 /* Returns 0 if the migration that started the dirty log has ended or lost its agent, even if `stop`

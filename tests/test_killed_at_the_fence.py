@@ -1,6 +1,8 @@
 """A source's VMM that is killed as it waits for the fence, after its save, costs no VM."""
 
 import pytest
+from counting import Counting
+from qemu.versions import QEMU
 from staging import Staged, restart
 from support import assert_healthy
 from test_fence import end, on_storage
@@ -40,6 +42,19 @@ def test_the_vm_waits_for_a_retry(rig, a, b, freeze, meanwhile):
             end(arriving)
             to = rig.host("c") if meanwhile == "a detour" else b
             arriving = move.vm.expect(to)
-        a.retry(move.id, *[to][: to is not b])
+        a.retry(move.id, None if to is b else to)
         assert a.wait(move.id).outcome == to.wait(move.id).outcome == "completed"
         assert_healthy(arriving)
+
+
+def test_so_does_one_of_qemu(rig, a, b, freeze):
+    leaving, arriving = Counting(rig, a, QEMU), Counting(rig, b, QEMU, incoming=True)
+    leaving.await_counting()
+    freeze.touch()
+    move = a.migrate("db1", b, precopy_passes=1).id
+    await_hang(freeze)
+    end(leaving)
+    a.wait(move, lambda now: "no fence guards it" in now.waiting_for)
+    a.retry(move)
+    assert a.wait(move).outcome == b.wait(move).outcome == "completed"
+    arriving.await_counting()

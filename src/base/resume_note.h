@@ -15,7 +15,7 @@ inline constexpr uint64_t kDetachNoteOffset = 4064;  // Nor must this.
 // A source's VMM writes 1 here once its manager wants the VM to stay, since no agent may hear that.
 inline constexpr uint64_t kCalledOffOffset = 4040;  // Nor this.
 
-// And here while its guest is powered off, or it has been told to exit.
+// Either VMM does so here while its guest is powered off, or it has been told to exit.
 inline constexpr uint64_t kShutDownOffset = 4032;  // Nor this.
 
 // What came of that resume, or of one at the source. The VMM writes it, also when no agent hears.

@@ -1,5 +1,6 @@
 #include "memory/write_tracker.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -33,6 +34,15 @@ Result<WriteTracker> WriteTracker::open(const Fd& userfaultfd, const Fd& pagemap
 bool WriteTracker::has_vmm_died() const {
   char part = 0;
   return ::pread(pagemap_.get(), &part, 1, 0) == 0;
+}
+
+void WriteTracker::note_shutdown(const Fd& pagemap, bool is_shut_down) {
+  ::fcntl(pagemap.get(), F_SETFL, is_shut_down ? O_APPEND : 0);
+}
+
+bool WriteTracker::is_vm_shut_down() const {
+  int flags = ::fcntl(pagemap_.get(), F_GETFL);
+  return flags >= 0 && (flags & O_APPEND) != 0;
 }
 
 Result<> WriteTracker::start() const {

@@ -24,6 +24,10 @@ class WriteTracker {
   // Whether the VMM's address space has gone. A dying process loses that first, and counts as
   // exited only once all its memory is unmapped. This waits for no lock of the VMM's.
   bool has_vmm_died() const;
+  // A VMM notes a shutdown by O_APPEND on its pagemap, where that flag does nothing else. It thus
+  // needs neither a ledger nor an agent that listens, and outlives the VMM.
+  static void note_shutdown(const Fd& pagemap, bool is_shut_down);
+  bool is_vm_shut_down() const;
 
   // Both are idempotent, and neither may be used on a VM that is still arriving, whose trapping
   // they would end. start() protects nothing by itself, and keeps the protection that a dead agent

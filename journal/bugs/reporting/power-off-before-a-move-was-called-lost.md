@@ -1,13 +1,15 @@
-# A VM that is shut down just before its move is called lost
+# A VM that was shut down just before its move was called lost
 
-**Open.** A cure for most of it has passed the first test, and has yet to be merged.
+**Fixed.** No cost. It needs today's agent and library.
 
-Found by two independent testers. The guest powers off, or QEMU is told to quit, and a move begins while QEMU flushes its disks. QEMU exits with 0 in precopy, and the move was `lost`.
+Found by two independent testers. The guest powers off, or QEMU is told to quit, and a move begins while QEMU flushes its disks. QEMU exited with 0 in precopy, and the move was `lost`.
 
-**Cause.** `LedgerNotes::note_shutdown` writes only into the ledger that the VMM has at that moment.
+**Cause.** `LedgerNotes::note_shutdown` wrote only into the ledger that the VMM had at that moment.
 
-**The cure.** The library has to keep the note, and write it into each ledger that it is given.
+**Fix.** The library also sets `O_APPEND` on its descriptor of the pagemap, which is only ever read. Every agent is given that very open file as the VMM attaches, so it can read the flag after the VMM has gone.
 
-**What that leaves.** A VMM that exits after the agent has begun the move, but before it has read the ledger, notes nothing. That is a moment, unless the VMM is stalled. The agent would have to be told at the shutdown.
+**What was tried first.** To write the note into each ledger that the VMM is given. That failed for a VMM which exits after the agent has begun the move, and before it has read the ledger.
 
-**Tests.** `test_a_shutdown_just_before_the_move_is_no_loss` and `test_nor_is_it_if_the_vmm_never_reads_the_ledger` are expected to fail. `test_a_shutdown_that_was_taken_back_excuses_no_loss` guards the other side.
+**Not chosen.** A message. The last release's agent hangs up on one that it does not know, and the core may learn of the exit before a message has been read.
+
+**Tests.** `test_a_shutdown_just_before_the_move_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/test_shutdowns_and_throttles.py).

@@ -1,11 +1,13 @@
-# A guest that powers off in postcopy is called lost
+# A guest that powered off from the pause on was called lost
 
-**Open.** No cure was tried yet.
+**Fixed.** No cost. It needs today's agent and library on the host where that happens.
 
-Found by reading, and shown by an independent tester. The guest turns itself off at the destination, and QEMU exits with 0. Both hosts say "LOST", and the runbook then has an operator boot a VM that its tenant turned off.
+Found by reading, and shown by an independent tester. The guest turned itself off at the destination, and QEMU exited with 0. Both hosts said "LOST", and the runbook then had an operator boot a VM that its tenant had turned off.
 
-**Cause.** Only a source's ledger takes the note of a shutdown, and only [before the pause](power-off-in-precopy-was-called-lost.md). `handle_vmm_gone`, in both halves of `src/core/handover`, takes any later exit for a death.
+**Cause.** Only a source's ledger took the note of a shutdown, and only [before the pause](power-off-in-precopy-was-called-lost.md). `handle_vmm_gone`, in both halves of `src/core/handover`, took any later exit for a death.
 
-**What is left to try.** The destination's VMM can note it too, and the move can end as completed, with a remark. The source has to hear of that in a way that the last release understands.
+**Fix.** A destination's ledger takes the note too. If that VMM has resumed the VM, its exit completes the move, with a reason that says so. The last release's source understands that ending. At the source the note now counts until the VM has been saved.
 
-**Test.** `test_a_power_off_in_postcopy_is_no_loss` is expected to fail.
+**What stays lost.** A QEMU that is *told* to exit in postcopy, by a signal or `quit`. libvirt ends a destination so when its own last step fails, and an operator does when the VM is frozen. To count that would turn real losses into successes. So the adapter passes on only the guest's own power-off while the VM arrives.
+
+**Tests.** `test_a_shutdown_before_the_save_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/test_shutdowns_and_throttles.py).

@@ -1,11 +1,11 @@
-# A throttle's `lift` is called while the VM is paused
+# A throttle's `lift` was called while the VM was paused
 
-**Open.** No cure was tried yet.
+**Fixed.** Cost: a VMM whose user can start the VM after a failed `resume` has to call `pageferry_note_running()`, as its header asks, or the VM stays throttled.
 
-Found by an independent tester. A throttled VM is paused, the move is cancelled, and the first `resume` fails. `lift` comes before the next `resume`, though `pageferry.h` says "never while the VM is paused".
+Found by an independent tester. A throttled VM is paused, the move is cancelled, and the first `resume` fails. `lift` came before the next `resume`, though `pageferry.h` says "never while the VM is paused".
 
-**Cause.** `AttachedVm::take_note` tells the throttle of a resume whether or not that has succeeded.
+**Cause.** `AttachedVm::take_note` told the throttle of a resume whether or not that had succeeded.
 
-**What is left to try.** To tell it only of a success would be worse: if every resume fails and the VMM's user starts the VM, it would stay throttled. So `pageferry_note_running` has to lead to the lift too, on the callbacks' thread, and not after a later pause.
+**Fix.** It is told only of a success. That alone would be worse: if every resume fails and the VMM's user starts the VM, it would stay throttled. So `pageferry_note_running()` leads to the lift too, on the callbacks' thread, and not after a later pause.
 
-**Test.** `test_a_throttle_is_lifted_only_after_a_resume_that_succeeds` is expected to fail.
+**Tests.** `test_a_throttle_is_lifted_only_after_a_resume_that_succeeds`, and `SourceTest.AThrottleIsLiftedWhenTheUserStartsAVmThatFailedToResume`.

@@ -32,6 +32,7 @@ class SessionVm : public Interface {
   bool has_exited() const override {
     return !vm_->alive() || vm_->has_exited() || vm_->writes().has_vmm_died();
   }
+  bool is_shut_down() const override { return vm_->writes().is_vm_shut_down(); }
   void resume(driver::Vmm::Done done) override { vm_->resume(std::move(done)); }
   void end(pageferry_ending ending) override { vm_->end(ending); }
   CallbackTimes callback_times() const override { return vm_->callback_times(); }

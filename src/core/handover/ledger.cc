@@ -139,6 +139,10 @@ bool Ledger::is_shut_down() const {
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kShutDownOffset)) == 1;
 }
 
+void Ledger::note_shutdown() const {
+  std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kShutDownOffset)) = 1;
+}
+
 std::optional<uint64_t> Ledger::unmarked_state_bytes() const {
   uint64_t word =
       std::atomic_ref(*reinterpret_cast<uint64_t*>(memory().data() + kUnmarkedStateOffset));

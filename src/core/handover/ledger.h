@@ -77,7 +77,7 @@ struct Shown {
 };
 
 // What came of resuming a VM that stays at its source.
-enum class Resumption : uint8_t { kOpen, kDone, kGivenUp, kVmmGone };
+enum class Resumption : uint8_t { kOpen, kDone, kGivenUp, kVmmGone, kShutDown };
 
 // A source that has paused a VM keeps it for another attempt if its VMM dies before it has resumed
 // it. So a destination at which the VM has not run knows of no ending until it has the source's
@@ -180,7 +180,8 @@ class Ledger : public BlockLedger {
   // Only what operators are shown depends on it.
   RunNote run_note() const;
   bool is_called_off() const;  // By the VM's manager, as a source's VMM has noted.
-  bool is_shut_down() const;   // Likewise.
+  bool is_shut_down() const;   // As either VMM has.
+  void note_shutdown() const;  // For one that has gone.
   // The size of a state that a source's VMM has left here, and that its fence has yet to mark.
   std::optional<uint64_t> unmarked_state_bytes() const;
 

@@ -203,6 +203,7 @@ class SourceHandover {
   Result<> check_peer_is_gone(Instant silent_since, Instant now) const;
   bool could_begin_again() const;
   bool has_all_of_the_vm() const;
+  bool may_have_been_saved() const;
   // A boot elsewhere would not make this copy stale, so it goes on only on an operator's word.
   bool has_only_unmarked_state() const {
     return stage() == Stage::kPausing && ledger_.unmarked_state_bytes().has_value();

@@ -21,6 +21,8 @@ class Vmm {
   virtual bool alive() const = 0;
   // Whether it has gone by now, which alive() may be late to show. It takes a system call.
   virtual bool has_exited() const = 0;
+  // Whether it has noted a shutdown, even if it has never seen the ledger.
+  virtual bool is_shut_down() const { return false; }
 
   // Hands the VMM the migration's ledger to keep.
   virtual void begin(Done done) = 0;

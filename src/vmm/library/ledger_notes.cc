@@ -45,7 +45,7 @@ void LedgerNotes::note_called_off() {
 void LedgerNotes::note_shutdown(bool is_shut_down) {
   if (is_spent()) return;
   ScopedLock lock(mutex_);
-  if (is_sources_) write_word(ledger_, kShutDownOffset, is_shut_down ? 1 : 0);
+  write_word(ledger_, kShutDownOffset, is_shut_down ? 1 : 0);
 }
 
 void LedgerNotes::keep_state(std::span<const std::byte> state) {

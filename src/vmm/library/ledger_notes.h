@@ -20,7 +20,7 @@ class LedgerNotes {
   void note(RunNote note);
   // Does nothing at a destination.
   void note_called_off();
-  // Nor does this, or once the migration has ended.
+  // Does nothing once the migration has ended.
   void note_shutdown(bool is_shut_down);
   bool is_spent();
   // In case the VMM dies before an agent has read it. It is no matter if that fails. A state only

@@ -1,7 +1,5 @@
 #include "vmm/library/throttle.h"
 
-#include <utility>
-
 namespace pageferry::vmm {
 
 Throttling GuestThrottle::kind() const {
@@ -26,7 +24,7 @@ Result<> GuestThrottle::set(const Throttle& throttle) {
 }
 
 void GuestThrottle::lift() {
-  if (!paused_ && std::exchange(on_, false)) functions_.lift(context_);
+  if (!paused_ && on_.exchange(false)) functions_.lift(context_);
 }
 
 void GuestThrottle::handle_resume() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/result.h"
 #include "base/throttle.h"
 #include "pageferry.h"
@@ -23,12 +25,15 @@ class GuestThrottle {
 
   void handle_pause() { paused_ = true; }
   void handle_resume();
+  // The VMM's user may start a VM whose resume has failed. Any thread may call this. It returns
+  // whether lift() is due.
+  bool handle_start() { return paused_.exchange(false) && on_; }
 
  private:
   const pageferry_throttle functions_;
   void* const context_;
-  bool on_ = false;
-  bool paused_ = false;
+  std::atomic<bool> on_ = false;
+  std::atomic<bool> paused_ = false;
 };
 
 }  // namespace pageferry::vmm
