@@ -73,6 +73,26 @@ TEST_F(SourceTest, ADetachInPrecopyStopsTheLogAndLiftsTheThrottle) {
   agent_.reset();
 }
 
+TEST_F(SourceTest, AThrottleIsLiftedWhenTheUserStartsAVmThatFailedToResume) {
+  static std::atomic<bool> is_throttled;
+  behaviour_["resume"] = [] { return 5; };
+  pageferry_options chosen = options();
+  chosen.throttle = {nullptr, [](void*, unsigned) { return is_throttled = true, 0; },
+                     [](void*) { is_throttled = false; }};
+  {
+    std::jthread admitting([&] { restart_agent(); });
+    vm_ = pageferry_attach(&chosen);
+  }
+  must(agent_->begin(ledger_).get());
+  session().throttle({.cpu_percent = 50}, [](const Result<>&) {});
+  must(agent_->pause().get());
+  EXPECT_FALSE(agent_->resume().get());
+  EXPECT_TRUE(is_throttled);
+  pageferry_note_running(vm_, 1);
+  must(agent_->begin(ledger_).get());  // It is answered after the lift.
+  EXPECT_FALSE(is_throttled);
+}
+
 TEST_F(SourceTest, ADetachIsHeardThoughTheConnectionHasJustBroken) {
   int connection = -1;
   pageferry_options chosen = options();
