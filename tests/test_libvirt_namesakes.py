@@ -1,5 +1,6 @@
 """Another domain of a kept domain's name does not cost it, also once that one has gone again."""
 
+import os
 import signal
 import time
 
@@ -33,6 +34,45 @@ def test_a_kept_domain_is_brought_back_after_another_of_its_name(rig, namesake):
         alpha.virsh("destroy", "db1")
     if namesake == "has come back":
         start_a_namesake(cloud, alpha)
+    await_domain(cloud, beta, xml_of(beta, "migrate"))
+    alpha.agent.retry("db1")
+    assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == "completed"
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+def start_one_before_the_keeper_attaches(cloud, domain, alpha, beta, **definition):
+    held_at_the_offer(domain, alpha, beta)
+    kill_both(alpha, beta)
+    await_the_question(alpha)
+    alpha.agent.kill()
+    keepers = alpha.agent.keepers()
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGSTOP)
+    alpha.agent.start()
+    attached = alpha.agent.log.read_text().count("VMM attached")
+    start_a_namesake(cloud, alpha, **definition)
+    wait_until(lambda: alpha.agent.log.read_text().count("VMM attached") > attached, "its QEMU")
+    alpha.virsh("destroy", "db1")
+    for keeper in keepers:
+        os.kill(keeper, signal.SIGCONT)
+
+
+def test_a_fresh_start_that_comes_before_the_keeper_bars_the_retry(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")  # No hook notes its UUID.
+    domain = booted(cloud)
+    same = f"<uuid>{alpha.virsh('domuuid', 'db1')}</uuid>"
+    start_one_before_the_keeper_attaches(cloud, domain, alpha, beta, more=same)
+    await_the_question(alpha)
+    said = alpha.agent.cli("retry", "db1", "--not-started-elsewhere")
+    assert said.returncode == 5 and "is stale" in said.stderr, said
+
+
+def test_another_domain_of_its_name_does_not(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    domain = booted(cloud)
+    start_one_before_the_keeper_attaches(cloud, domain, alpha, beta)
+    await_the_question(alpha)
     await_domain(cloud, beta, xml_of(beta, "migrate"))
     alpha.agent.retry("db1")
     assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == "completed"

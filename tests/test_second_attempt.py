@@ -554,7 +554,10 @@ def test_an_attempt_that_returns_late_does_not_speak_for_one_that_may_have_run(r
 
 
 @pytest.mark.parametrize("disk", ["intact", "old"])
-def test_a_later_attempt_can_be_taken_over_though_the_disk_tells_of_the_first(rig, a, b, disk):
+@pytest.mark.parametrize("failures", [1, 2])
+def test_a_later_attempt_can_be_taken_over_though_the_disk_tells_of_the_first(
+    rig, a, b, disk, failures
+):
     state, old = b.config["state_dir"], rig.directory / "old"
     with Staged(rig, a, b) as move:
         move.reach("loaded")
@@ -564,6 +567,10 @@ def test_a_later_attempt_can_be_taken_over_though_the_disk_tells_of_the_first(ri
         kill(move.arriving, b)
         move.go_on()
         await_the_question(move)
+        if failures == 2:
+            a.retry(move.id)
+            await_the_question(move, "no VMM is waiting")
+            move.relay.cut()  # It is about to hold that failure back from any lane that is left.
         second = move.vm.expect(b)
         move.relay.let_hear(source=Stage.PAUSED, destination=Stage.PAUSED)
         a.retry(move.id)

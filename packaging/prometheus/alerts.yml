@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: A VM was lost on its way to or from {{ $labels.instance }}.
 
+      - alert: PageferryVmMayBeLost
+        expr: time() - pageferry_last_migration_timestamp_seconds{result="unknown"} < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The agent on {{ $labels.instance }} does not know what became of a VM that was moving.
+
       - alert: PageferryVmStalled
         expr: pageferry_migration_longest_wait_seconds > 10
         labels: {severity: critical}

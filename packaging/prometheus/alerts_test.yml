@@ -37,6 +37,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a, result: lost}
             exp_annotations: {summary: "A VM was lost on its way to or from a."}
+      - {alertname: PageferryVmMayBeLost, eval_time: 1m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'pageferry_last_migration_timestamp_seconds{instance="a",result="unknown"}', values: _ 60x70}
+    alert_rule_test:
+      - {alertname: PageferryVmMayBeLost, eval_time: 65m}
+      - alertname: PageferryVmMayBeLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, result: unknown}
+            exp_annotations: {summary: "The agent on a does not know what became of a VM that was moving."}
 
   - interval: 1m
     input_series:

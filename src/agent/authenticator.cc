@@ -97,6 +97,15 @@ bool Authenticator::was_booted_again(const Record& migration) const {
          std::ranges::any_of(vmm::move_notice::signatures(socket, id), is_its_own);
 }
 
+bool Authenticator::sign_boot(const VmmSession& vmm, MigrationId move) const {
+  const std::filesystem::path& socket = config_.local.vmm_socket;
+  Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vmm.name(), /*only_booted=*/false);
+  if (!uuids || uuids->size() != 1 || vmm.has_exited()) return false;
+  const std::string uuid = to_text(uuids->front());
+  vmm::move_notice::note_managed_boot(socket, vmm.name(), vmm.presence_id(), uuid);
+  return std::ranges::count(vmm::move_notice::signatures(socket, to_string(move)), uuid) > 0;
+}
+
 Result<bool> Authenticator::is_job_over(const VmmSession& vmm, Role role,
                                         const std::function<bool()>& is_moot) const {
   std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));

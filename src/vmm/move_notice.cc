@@ -134,11 +134,11 @@ void note_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
 
 // The signature comes first, so that whoever sees the note sees that too.
 void note_managed_boot(const fs::path& socket, const std::string& vm, PresenceId runner,
-                       uint64_t ticket) {
+                       std::string_view signature) {
   for (const Notice& notice : of_vm(socket, vm).value_or(std::vector<Notice>())) {
     if (notice.holder == runner || notice.has_ended) continue;
     const std::string note = note_beside(directory_of(socket) / notice.move);
-    make_link("-", fmt::format("{}.{}", note, ticket));
+    make_link("-", fmt::format("{}.{}", note, signature));
     make_link("-", note);
   }
 }

@@ -47,10 +47,10 @@ Result<std::vector<Notice>> of_vm(const std::filesystem::path& socket, const std
 // `runner` runs the VM, and has it from `move` if it has arrived.
 void note_boot(const std::filesystem::path& socket, const std::string& vm, PresenceId runner,
                const std::string& move = {});
-// The same for a VM with a manager, which signs the note with its ticket. That is left on a notice
-// without a holder too: an offer can outlast the source's copy.
+// The same for a VM with a manager, whose note is signed: see signatures(). That is left on a
+// notice without a holder too: an offer can outlast the source's copy.
 void note_managed_boot(const std::filesystem::path& socket, const std::string& vm,
-                       PresenceId runner, uint64_t ticket);
+                       PresenceId runner, std::string_view signature);
 bool has_boot(const std::filesystem::path& socket, const std::string& move);
 // What those who have left the note have signed it with: a ticket in decimal, or a domain's UUID.
 std::vector<std::string> signatures(const std::filesystem::path& socket, const std::string& move);

@@ -10,6 +10,8 @@ Found by an independent tester, in the cure that has a source remember [a fresh 
 
 **Fix.** A domain of another UUID is not noted there. The ledger holds that doubt, and an operator's `retry` clears it.
 
-**What is left,** by reading: if the other domain boots while the keeper has yet to attach to a new agent, there is no UUID to compare with, and it is noted.
+**A hole in that fix,** known by reading and then shown. If the other domain attached to a new agent before the keeper did, there was no ledger to compare its UUID with. It was noted, and the only copy was given up as `lost`. Now the agent signs the note beside the move's notice with that UUID instead, and compares it once the ledger has come. Test: `test_another_domain_of_its_name_does_not`, and the one before it for the other side.
+
+**What is left,** by reading: a namesake that comes or goes by pageferry still bars `retry`, since the history has no UUIDs.
 
 **Tests.** [test_libvirt_namesakes.py](../../../tests/test_libvirt_namesakes.py), which are the tester's. Their cases `has gone` failed before.

@@ -17,4 +17,4 @@ Now the latest attempt is noted beside the agent's sockets, and `take-over` is r
 
 **Not chosen.** To order attempts by their times or numbers. A clock can be set back, and an empty disk begins the numbers anew, so a stale copy could run.
 
-**What stays.** With the open record of an attempt before the last but one, it still refuses.
+**What that left.** With the open record of an attempt before the last but one, it still refused, as the first test's case of two failures showed. Now any open record is no obstacle to the attempt that the note calls the latest. A note that cannot be renewed is removed.

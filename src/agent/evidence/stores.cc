@@ -128,6 +128,11 @@ void Stores::note_boot(const Vm& vm) {
     if (!is_outdated_by_boot(past, vm->presence_id(), records) ||
         managers_evidence_on(past).runs_another_vm)
       continue;
+    // Without the ledger nothing tells whose UUID this is, so that is noted for when it comes.
+    bool lacks_ledger = std::ranges::count(records, past.id, &Record::id) == 0;
+    if (past.is_managed && past.role == Role::kSource && lacks_ledger &&
+        authenticator_.sign_boot(*vm, past.id))
+      continue;
     Result<> amended = host_.history->amend(to_string(past.id), [](v1::Migration& copy) {
       copy.set_has_namesake(true);
       return true;

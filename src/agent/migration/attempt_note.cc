@@ -27,7 +27,9 @@ Result<> write(const Host& host, MigrationId id, AttemptId attempt) {
       ::rename(draft.c_str(), file.c_str()) == 0) {
     return {};
   }
-  return fail_errno("making {}", file.native());
+  Result<> failure = fail_errno("making {}", file.native());
+  ::unlink(file.c_str());  // It would call an earlier attempt the last.
+  return failure;
 }
 
 std::optional<AttemptId> read(const Host& host, MigrationId id) {

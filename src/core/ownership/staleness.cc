@@ -73,8 +73,8 @@ Result<> check_may_take_over(const Move& copy, Stage stage, const TakeOverEviden
   const std::optional<AttemptId>& last = evidence.last_attempt;
   bool is_last = last == copy.attempt;
   bool lacks_last = last && !is_last && (!saved || saved->attempt != last);
-  AttemptId followed = is_last ? copy.followed.value_or(AttemptId{}) : AttemptId{};
-  if (lacks_last || may_have_been_overtaken(copy, saved, followed)) {
+  AttemptId earlier = is_last && saved ? saved->attempt : AttemptId{};
+  if (lacks_last || may_have_been_overtaken(copy, saved, earlier)) {
     return fail(kRefused, "another attempt may have run {} here, so this copy may be stale",
                 copy.vm);
   }
