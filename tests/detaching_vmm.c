@@ -2,7 +2,8 @@
 // A VMM of 4 MiB with no vCPUs. An input line with "power_off" or "power_on" notes that, and one
 // with "exit" ends it. One with "attach_again" detaches and attaches, and is answered with the
 // `refusal`, if there is one. After one with "off_in_pause" it is shut down as it is paused. After
-// "off_in_resume" the pause fails, and it is shut down as it is resumed.
+// "off_in_resume" the pause fails, and it is shut down as it is resumed. One with "detach" only
+// detaches.
 
 #define _GNU_SOURCE
 #include <pageferry.h>
@@ -31,7 +32,10 @@ static int on_resume(void* context) {
   return 0;
 }
 static int on_save(void* context, pageferry_state* state) { return 0; }
-static int on_load(void* context, const void* state, size_t bytes) { return 0; }
+static int on_load(void* context, const void* state, size_t bytes) {
+  dprintf(1, "{\"event\":\"loaded\"}\n");
+  return 0;
+}
 static void on_ended(void* context, pageferry_ending ending) {}
 
 int main(int count, char** words) {
@@ -55,6 +59,7 @@ int main(int count, char** words) {
     if (strstr(line, "power_on")) pageferry_note_shutdown(vm, 0);
     if (strstr(line, "off_in_pause")) off_in_pause = 1;
     if (strstr(line, "off_in_resume")) off_in_resume = 1;
+    if (strstr(line, "detach")) pageferry_detach(vm);
     if (strstr(line, "attach_again")) {
       pageferry_detach(vm);
       vm = pageferry_attach(&options);

@@ -1,7 +1,9 @@
-"""A source's VMM that is killed as it waits for the fence, after its save, costs no VM."""
+"""A VMM that is killed or detaches as it waits for the fence, after a save or before a load."""
 
 import pytest
+import shims
 from counting import Counting
+from fleets import happens
 from qemu.versions import QEMU
 from staging import Staged, restart
 from support import assert_healthy
@@ -58,3 +60,23 @@ def test_so_does_one_of_qemu(rig, a, b, freeze):
     a.retry(move)
     assert a.wait(move).outcome == b.wait(move).outcome == "completed"
     arriving.await_counting()
+
+
+def test_a_vmm_that_has_detached_is_given_nothing_to_load(rig, a, b, freeze, monkeypatch):
+    start, switch = shims.c_vmm(rig, "detaching_vmm.c"), rig.directory / "trouble"
+    start(a.vmm_socket, "boot").wait("ready")
+    trouble = dict(STORAGE=rig.directory / "fence", TROUBLE="hanging", TROUBLE_WHILE=switch)
+    trouble["LD_PRELOAD"] = shims.library(rig, "troubled_storage.c")
+    with monkeypatch.context() as patch:
+        for name, value in trouble.items():
+            patch.setenv(name, str(value))
+        (arriving := start(b.vmm_socket, "incoming")).wait("ready")
+    switch.touch()
+    move = a.migrate("small", b, 1).id
+    await_hang(switch)
+    a.pause()  # Once it has resumed the VM, the fence refuses the load anyway.
+    arriving.ask("detach")
+    switch.unlink()
+    assert not happens(lambda: arriving.events("loaded"), 0.5)
+    a.resume()
+    assert a.wait(move).outcome == "failed"

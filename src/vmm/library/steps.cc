@@ -89,12 +89,13 @@ Result<> Steps::load(const Fd& state) {
 
 Result<> Steps::read_and_load(const Fd& state) {
   std::vector<std::byte> bytes = PF_TRY(read_memfd(state, kMaxStateBytes));
-  Result<> is_fresh;
+  Result<> passed;
   PF_TRY(run_unless_forbidden("load", true, [&] {
-    is_fresh = fence_.before_load(bytes);
-    return is_fresh ? callbacks_.load(context_, bytes.data(), bytes.size()) : 0;
+    passed = fence_.before_load(bytes);
+    if (ScopedLock lock(mutex_); passed) passed = check_not_forbidden("load");  // That may be slow.
+    return passed ? callbacks_.load(context_, bytes.data(), bytes.size()) : 0;
   }));
-  return is_fresh;
+  return passed;
 }
 
 Result<> Steps::resume(const std::function<void()>& before_callback) {
