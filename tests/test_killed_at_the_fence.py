@@ -50,9 +50,10 @@ def test_the_vm_waits_for_a_retry(rig, a, b, freeze, meanwhile):
 
 
 def test_so_does_one_of_qemu(rig, a, b, freeze):
+    trouble = dict(STORAGE=rig.directory / "fence", TROUBLE="frozen", TROUBLE_WHILE=freeze)
+    a.wrapper = shims.preloading(rig, "trouble_after_the_save.c", **trouble)
     leaving, arriving = Counting(rig, a, QEMU), Counting(rig, b, QEMU, incoming=True)
     leaving.await_counting()
-    freeze.touch()
     move = a.migrate("db1", b, precopy_passes=1).id
     await_hang(freeze)
     end(leaving)
