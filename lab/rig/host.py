@@ -72,6 +72,7 @@ class Host:
             "local.api_socket": self.api_socket,
             "local.vmm_socket": self.vmm_socket,
             "link.listen": self.endpoint.address,
+            "migration.sources": ["*"],
             **config,
         }
         self.config_file = self.directory / "agent.toml"
