@@ -3,7 +3,7 @@
 // with "exit" ends it. One with "attach_again" detaches and attaches, and is answered with the
 // `refusal`, if there is one. After one with "off_in_pause" it is shut down as it is paused. After
 // "off_in_resume" the pause fails, and it is shut down as it is resumed. One with "detach" only
-// detaches.
+// detaches. After "fail_to_resume" it does that, and with "start" its user starts the VM.
 
 #define _GNU_SOURCE
 #include <pageferry.h>
@@ -15,7 +15,7 @@
 enum { kBytes = 4 << 20 };
 
 static pageferry_vm* vm;
-static _Atomic int off_in_pause, off_in_resume;
+static _Atomic int off_in_pause, off_in_resume, fails_to_resume;
 
 static void shut_down_if(int is_due) {
   if (!is_due) return;
@@ -29,7 +29,7 @@ static int on_pause(void* context) {
 }
 static int on_resume(void* context) {
   shut_down_if(off_in_resume);
-  return 0;
+  return fails_to_resume;
 }
 static int on_save(void* context, pageferry_state* state) { return 0; }
 static int on_load(void* context, const void* state, size_t bytes) {
@@ -59,6 +59,8 @@ int main(int count, char** words) {
     if (strstr(line, "power_on")) pageferry_note_shutdown(vm, 0);
     if (strstr(line, "off_in_pause")) off_in_pause = 1;
     if (strstr(line, "off_in_resume")) off_in_resume = 1;
+    if (strstr(line, "fail_to_resume")) fails_to_resume = 1;
+    if (strstr(line, "start")) pageferry_note_running(vm, 1);
     if (strstr(line, "detach")) pageferry_detach(vm);
     if (strstr(line, "attach_again")) {
       pageferry_detach(vm);

@@ -1,9 +1,16 @@
 """A wrong take-back or take-over that the fence refuses loses nothing, and raises no alarm."""
 
+import contextlib
+from types import SimpleNamespace
+
 import pytest
+import shims
+from relay import Relay
 from rig import wait_until
 from staging import SMALL_STORM, Staged, restart
 from support import assert_healthy, assert_runs_on
+from test_figures_of_a_move import scrape
+from test_metrics import scraped_host
 from test_second_attempt import kill, take_back
 from test_stale_copies import load_all_unheard, strand_at_the_destination
 from test_take_over import assert_taken_over, take_over
@@ -74,3 +81,26 @@ def test_a_source_that_the_fence_has_kept_paused_does_not_say_that_the_vm_runs_t
         wait_until(lambda: "has run since" in a.cli("cancel", move.id).stderr, "the refusal")
         assert not move.leaving.events("resumed")
         assert_runs_on(move.arriving)
+
+
+def test_but_it_raises_the_alarm_if_its_vmms_user_starts_that_copy(rig, b, monkeypatch):
+    monkeypatch.setenv("PAGEFERRY_FENCE", "")
+    a, start = scraped_host(rig, "a"), shims.c_vmm(rig, "detaching_vmm.c")
+    leaving, arriving = start(a.vmm_socket, "boot"), start(b.vmm_socket, "incoming")
+    leaving.wait("ready"), arriving.wait("ready"), leaving.ask("fail_to_resume")
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
+        move = SimpleNamespace(a=a, b=b, id=a.migrate("small", relay, 1).id)
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
+        a.wait(move.id, lambda now: now.remaining_bytes == 0)
+        relay.closed_channels = ["urgent", "bulk"]
+        relay.cut()
+        assert take_over(move).returncode == 0
+        assert b.wait(move.id).outcome == "completed"
+        a.cancel(move.id)
+        assert a.wait(move.id).still_paused
+        relay.release()
+        assert await_farewell(move).paused_copy_is_stale
+        leaving.ask("start")
+        wait_until(lambda: a.status(move.id).runs_twice, "the alarm")
+        assert scrape(a, r"^pageferry_double_runs_total (\d+)") == ["1"]

@@ -21,7 +21,7 @@ bool comes_second(const v1::Migration& one, const v1::Migration& other) {
 }  // namespace
 
 void Listing::catch_up_with_resumes() {
-  if (!host_.left_paused.catch_up()) host_.metrics.count_disk_error();
+  if (!host_.left_paused.catch_up(host_.metrics)) host_.metrics.count_disk_error();
 }
 
 // No VMM survives a reboot, so this host holds nothing of a migration that was open before one. The

@@ -13,4 +13,6 @@ Found by two independent testers.
 - A destination that owns a VM which it has never begun to resume says so, by a flag that the wire had for endings. It gives that copy up once the source runs the VM, but only between two tries to resume it. After a `take-over`, `abandon` ends it as a copy that never ran.
 - A source whose copy is still paused says that this is stale. Its record keeps `runs_twice`, so no `cancel` resumes the copy, and `status` says `RUNS TWICE` if its VMM's user does.
 
-**Tests.** The last two in [test_wrong_orders.py](../../../tests/test_wrong_orders.py), and `TakeOver.ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay`.
+**A hole in that fix.** Another tester found that this last case raised no alert: it was counted only as the hosts talked. `LeftPaused::catch_up` now counts it too.
+
+**Tests.** The last three in [test_wrong_orders.py](../../../tests/test_wrong_orders.py), and `TakeOver.ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay`.

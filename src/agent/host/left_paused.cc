@@ -34,7 +34,7 @@ void LeftPaused::note_resumed(const std::string& id) {
 }
 
 // An entry lasts as long as its VMM, since another thread may yet save a record that it had read.
-Result<> LeftPaused::catch_up() {
+Result<> LeftPaused::catch_up(Metrics& metrics) {
   std::vector<std::string> resumed;
   {
     ScopedLock lock(mutex_);
@@ -50,8 +50,16 @@ Result<> LeftPaused::catch_up() {
   for (const std::string& id : resumed) {
     std::optional<v1::Migration> past = history_.find(id);
     if (!past || !past->still_paused()) continue;
-    show_as_resumed(*past);
-    if (Result<> one = history_.save(*past); !one) saved = one;
+    Result<> one = history_.amend(id, [&](v1::Migration& ended) {
+      if (!ended.still_paused()) return false;
+      show_as_resumed(ended);
+      if (ended.runs_twice()) {
+        metrics.count_double_run();
+        log::error("VM runs twice", {{"id", id}, {"vm", ended.vm()}, {"peer", ended.peer()}});
+      }
+      return true;
+    });
+    if (!one) saved = one;
   }
   return saved;
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "agent/host/history.h"
+#include "agent/host/metrics.h"
 #include "agent/host/vm_registry.h"
 #include "base/mutex.h"
 
@@ -21,7 +22,8 @@ class LeftPaused {
   void note_resumed(const std::string& id);
   // Brings the history up to date, and lets go of the ledgers of VMMs that have gone. It waits for
   // the disk only if a VM has been resumed, and fails if that could not be written yet.
-  Result<> catch_up();
+  // One that has run at its destination too is counted as a double run.
+  Result<> catch_up(Metrics& metrics);
 
  private:
   struct Entry {
