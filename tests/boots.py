@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from released import taken_from
-from rig import RigError
+from rig import RigError, wait_until
 from staging import SMALL
 from support import is_stopped
 
@@ -40,3 +40,10 @@ def boot_on_an_operators_word(rig, move, host):
     assert_no_boot(rig, move, host, f"abandon {move.vm.name} --not-running-elsewhere")
     assert host.cli("abandon", move.vm.name, "--not-running-elsewhere").returncode == 0
     return boot(rig, move, host)
+
+
+def lose_the_destinations_notice(move):
+    """Its VMM there has died. A boot then gets in, as one does that has missed the notice."""
+    notice = Path(f"{move.b.vmm_socket}.moves/{move.id}")
+    wait_until(lambda: str(notice.readlink()).endswith(" 0:0:0"), "the attempt to end")
+    notice.unlink()

@@ -159,3 +159,16 @@ def test_no_boot_beside_a_vm_whose_other_host_has_yet_to_hear_of_the_end(rig, a,
         assert_no_boot(rig, move, host, "would run twice")
         end(own)
         assert_runs_on(boot(rig, move, host))
+
+
+def test_no_boot_at_a_destination_whose_source_may_yet_resume_the_vm(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").cut_off()
+        kill(move.arriving, b)
+        assert_no_boot(rig, move, b, "is still open on this host")
+        await_the_failure(move)
+        assert_no_boot(rig, move, b, f"abandon {move.id}")
+        move.assert_stays("failed")
+        b.wait(move.id)
+        end(move.leaving)
+        assert_runs_on(boot(rig, move, b))

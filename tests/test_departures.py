@@ -1,5 +1,6 @@
 """A host that has sent a VM away boots it only on another host's word, or an operator's."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -7,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word
+from known import known_issue, the_known_issue
 from released import BOTH_WAYS, ROOT, install, taken_from
 from rig import RigError, wait_until
 from staging import SMALL, Staged
@@ -215,3 +217,27 @@ def test_an_upgrade_or_a_rollback_forgets_nothing(rig, b, programs, ages):
     a.start()
     end(boot(rig, back, a))
     assert_no_boot(rig, away, a, "has moved to b and runs there")
+
+
+def assert_is_no_second_copy(rig, trip, host):
+    second = None
+    with contextlib.suppress(RigError):
+        second = boot(rig, trip, host)
+    with the_known_issue():
+        assert not second
+
+
+@known_issue("no host knows of a cold boot on another")
+def test_no_boot_after_a_cold_boot_on_an_earlier_host(rig, a, b):
+    end((trip := Trip(rig, a, b, rig.host("c"))).vmm)
+    boot(rig, trip, a)
+    assert_is_no_second_copy(rig, trip, b)
+
+
+@known_issue("a host that loses both its power and its disk forgets where VMs went")
+def test_nor_after_a_reboot_with_an_empty_disk(rig, a, b):
+    trip = Trip(rig, a, b)
+    lose_power(a)
+    shutil.rmtree(a.config["state_dir"])
+    a.start()
+    assert_is_no_second_copy(rig, trip, a)

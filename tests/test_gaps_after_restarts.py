@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from boots import boot_past_the_guard
+from boots import boot_past_the_guard, lose_the_destinations_notice
 from fleets import happens
 from rig import shortage, wait_until
 from staging import SMALL, Staged
@@ -25,6 +25,7 @@ def test_no_retry_runs_a_copy_after_a_boot_that_the_destination_has_seen(rig, a,
         old = copy_disk(b)
         kill_both(move)
         await_the_failure(move)
+        lose_the_destinations_notice(move)
         fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
         wait_until(lambda: b.status(move.id).has_namesake, "b to note it")
         kill(fresh, b)

@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from boots import lose_the_destinations_notice
 from fleets import happens
 from rig import wait_until
 from rig.api import ApiError
@@ -221,6 +222,7 @@ def test_a_destination_that_only_waits_for_that_word_holds_no_shutdown_up(rig, a
 def test_no_attempt_begins_where_the_vm_was_booted_and_shut_down(rig, a, b, restarts):
     with Staged(rig, a, b) as move:
         kill_both(move)
+        lose_the_destinations_notice(move)
         fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
         wait_until(b.vms, "the VMM to attach")
         kill(fresh, b)

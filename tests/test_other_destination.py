@@ -7,6 +7,7 @@ import signal
 import time
 
 import pytest
+from boots import lose_the_destinations_notice
 from relay import Relay, final_memory
 from rig import wait_until
 from rig.api import ApiError
@@ -193,6 +194,7 @@ def test_the_vm_stays_kept_if_the_new_host_runs_one_of_its_name(rig, a, b, c):
 def test_no_vm_goes_elsewhere_that_has_been_booted_afresh_on_the_first_host(rig, a, b, c):
     with Staged(rig, a, b) as move:
         kill_both(move)
+        lose_the_destinations_notice(move)
         rig.vm(SMALL, name=move.vm.name).boot(b)
         move.vm.expect(c)
         with pytest.raises(ApiError, match="b: .* has run on that host since"):

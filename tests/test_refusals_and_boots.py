@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from boots import boot_past_the_guard
+from boots import boot_past_the_guard, lose_the_destinations_notice
 from fleets import happens
 from known import known_issue, the_known_issue
 from relay import Relay, final_memory
@@ -91,6 +91,7 @@ def test_a_boot_while_the_destinations_disk_holds_its_ending_up(rig, a, b, disk)
             os.mkfifo(draft)  # Opening it waits for a reader.
         try:
             kill(move.arriving, b)
+            lose_the_destinations_notice(move)
             fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
             wait_until(lambda: b.vms()[move.vm.name].state == "running", "b to admit it")
             move.go_on()
@@ -114,6 +115,7 @@ def test_a_boot_that_the_destination_has_seen_outlasts_its_agent(rig, a, b, disk
         old = (record := b.config["state_dir"] / f"{move.id}.migration").read_bytes()
         if disk == "full":
             fill(b.config["state_dir"], None)
+        lose_the_destinations_notice(move)
         fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
         wait_until(lambda: b.status(move.id).has_namesake, "b to note it")
         kill(fresh, b)

@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from boots import boot_past_the_guard
+from boots import boot_past_the_guard, lose_the_destinations_notice
 from fleets import happens
 from rig import wait_until
 from rig.api import ApiError
@@ -172,6 +172,7 @@ def test_the_vmm_of_an_earlier_attempt_takes_no_boot_back(rig, a, b, last_disk):
     b.config["migration.peer_timeout"] = "3s"
     with Staged(rig, a, b) as move:
         first = fail_a_second_attempt_beside_the_first(move)
+        lose_the_destinations_notice(move)
         fresh = rig.vm(SMALL, name=move.vm.name).boot(b)
         wait_until(lambda: b.status(move.id).has_namesake, "b to note it")
         kill(fresh, b)

@@ -7,7 +7,7 @@ import signal
 from types import SimpleNamespace
 
 import pytest
-from boots import boot_past_the_guard
+from boots import boot_past_the_guard, lose_the_destinations_notice
 from relay import Relay, final_memory, nothing
 from rig import RigError, wait_until
 from staging import SMALL, SMALL_STORM, Staged, restart
@@ -202,6 +202,8 @@ def test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover(rig, 
         else:
             if since == "abandoned there":
                 wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "it")
+            else:
+                lose_the_destinations_notice(move)
             fresh.boot(b)
             wait_until(lambda: b.status(move.id).has_namesake, "b to note it")
         move.go_on()

@@ -84,13 +84,19 @@ Result<> Boots::check_runs_nowhere(const std::string& vm, const Departure& left)
   return vmm::refuse_as_departed(vm, text);
 }
 
-// Between two keepers, only this agent holds the copy.
+// Between two keepers, only this agent holds the copy. And a source that has not handed the VM over
+// resumes it whatever its destination has booted, so that waits for its last word.
 Result<> Boots::check_notices(const vmm::Boot& boot, std::span<const Record> under_way) const {
   return vmm::check_may_boot(boot, [&](const std::string& move) {
-    return std::ranges::any_of(under_way, [&](const Record& record) {
-      return record.role == Role::kSource && record.paused != kNever &&
-             to_string(record.id) == move;
-    });
+    std::optional<v1::Migration> past = host_.history->find(move);
+    bool is_saved = past && has_ended(*past);
+    auto is_undecided = [&](const Record& record) {
+      if (to_string(record.id) != move) return false;
+      if (record.role == Role::kSource) return record.paused != kNever;
+      return record.may_have_told_of_pause() &&
+             (!has_ended(record.stage) || (stays_at_source(record.stage) && !is_saved));
+    };
+    return (past && awaits_last_word(*past)) || std::ranges::any_of(under_way, is_undecided);
   });
 }
 
