@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+import test_libvirt_11
 from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from rig import RigError, wait_until
@@ -10,11 +11,12 @@ from test_libvirt import moved
 from test_qemu_fence_stops import domain_with_a_directory
 
 pytestmark = pytest.mark.heavy
+cloud = test_libvirt_11.cloud
 
 
 class Suspended:
-    def __init__(self, rig):
-        self.cloud = Cloud(rig)
+    def __init__(self, rig, cloud=None):
+        self.cloud = cloud or Cloud(rig)
         self.here, self.there = self.cloud.hosts("alpha", "beta")
         self.domain, self.twin = domain_with_a_directory(rig, self.cloud)
         self.here.virsh("create", self.domain.xml())
@@ -26,7 +28,7 @@ class Suspended:
             wait_until(lambda: not self.here.agent.vms(), "the agent to notice")
             self.here.virsh("restore", file)
         else:
-            moved(self.domain, self.here, self.there, "--parallel")
+            moved(self.domain, self.here, self.there, f"--{how}", *["--p2p"] * (how == "tunnelled"))
             self.here, self.there = self.there, self.here
         wait_until(self.here.agent.vms, "the domain to attach")
 
@@ -44,11 +46,13 @@ def test_a_suspended_domain_is_stale_after_a_later_boot(rig, how):
     vm.make_stale()
 
 
-def test_without_one_it_resumes(rig):
-    vm = Suspended(rig)
+@pytest.mark.parametrize("libvirt", [9, 11])
+def test_without_one_it_resumes(request, rig, libvirt):
+    vm = Suspended(rig, request.getfixturevalue("cloud") if libvirt == 11 else None)
     for how in "restore", "parallel":
         vm.carry(how)
     vm.here.virsh("resume", "db1")
+    vm.carry("tunnelled")  # It comes by a descriptor, as a restore does, while its source runs.
     assert vm.here.virsh("domstate", "db1") == "running"
 
 
