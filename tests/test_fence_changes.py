@@ -11,7 +11,7 @@ from counting import Counting
 from qemu.versions import QEMU
 from released import taken_from
 from rig import RigError, wait_until
-from test_fence import end, on_storage, why_no_fence
+from test_fence import ATTRIBUTE, end, on_storage, why_no_fence
 from test_fence_gaps import leave_to_the_keeper
 from test_fence_waiting_boots import unlocked
 from test_fence_waits import await_hang
@@ -187,3 +187,21 @@ def test_cont_does_not_wait_for_storage_that_the_vm_has_left(rig, a, image):
     for command in "stop", "cont":
         vm.monitor.execute(command)
     vm.await_counting()
+
+
+def test_a_refusal_outlasts_a_pivot_until_the_mark_is_removed(rig, a, image):
+    vm = stopped(rig, a, QEMU, *unlocked(image))
+    boot_and_shut_down(rig, QEMU, unlocked(image))
+    assert_is_stale(vm)
+    pivot(vm, rig.directory / "new.qcow2")
+    assert_is_stale(vm)
+    os.removexattr(image, ATTRIBUTE)
+    vm.monitor.execute("cont")
+
+
+def test_a_guest_is_stopped_after_a_boot_on_its_unlocked_base(rig, a, b, image):
+    (vm := Counting(rig, a, QEMU, *unlocked(image))).await_counting()
+    put_on_top(vm, image, rig.directory / "top.qcow2")
+    Counting(rig, b, QEMU, *unlocked(image)).await_counting()
+    wait_until(lambda: vm.status() == "paused", "the first guest to be stopped")
+    assert_is_stale(vm)

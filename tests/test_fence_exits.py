@@ -6,6 +6,7 @@ import pytest
 import test_qemu_fence_stops
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
+from test_fence import on_storage
 from test_fence_changes import assert_boot_is_refused, drive
 from test_fence_waiting_boots import unlocked
 from test_qemu_fence import loaded
@@ -44,6 +45,15 @@ def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, image):
 
 def test_a_fresh_one_does(rig, a, qemu, directory, image):
     shut_down(stopped(rig, a, qemu, *unlocked(image)))
+    assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
+
+
+@pytest.mark.parametrize("trouble", ["failing", "hanging"])
+def test_one_that_has_locked_them_needs_no_directory_for_that(rig, a, directory, image, trouble):
+    switch = on_storage(rig, directory, a, trouble)
+    vm = stopped(rig, a, QEMU, *drive(image))
+    switch.touch()
+    shut_down(vm)
     assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
 
 

@@ -6,6 +6,8 @@ Found by an independent tester, with a fence directory and a qcow2 on storage wi
 
 **Cause.** The fence stood only ahead of starts. QEMU also writes as it closes an image, by tables that were old.
 
-**Fix.** At a request to shut down, a QEMU that holds such images asks the fence as for a `cont`, and exits at once if that fails. A source that has moved its VM holds none, and cleans up as usual.
+**Fix.** At a request to shut down, a QEMU that holds such images asks the fence as for a `cont`, and exits at once if that fails. A source that has moved its VM holds none, and cleans up as usual. Commands that write or close an image, such as `drive_del` or a block job, are not refused.
 
-**Tests.** `test_a_stale_copy_does_not_close_them` and `test_a_fresh_one_does` in [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**A bug that this caused.** An independent tester ended the only copy while the directory failed, and lost its bitmaps. The directory is no longer asked if QEMU's own locks guard every image. Without those, a fence that cannot be read still costs the bitmaps, since the other choice may cost data.
+
+**Tests.** `test_a_stale_copy_does_not_close_them`, `test_one_that_has_locked_them_needs_no_directory_for_that` and `test_a_fresh_one_does` in [test_fence_exits.py](../../../tests/test_fence_exits.py).

@@ -61,17 +61,18 @@ void Fence::set_disks(const std::vector<std::string>& paths,
                       const std::vector<std::string>& backing) {
   ScopedLock lock(mutex_);
   auto paths_of = [&](Kind kind) -> auto& { return kind == Kind::kImage ? paths : backing; };
-  // A snapshot must not make a stale copy fresh, so its entry on the former top still counts.
+  auto is_among = [](const auto& list, const Place& place) {
+    return std::ranges::count(list, place.file.path()) > 0;
+  };
+  // No snapshot or block job may make a stale copy fresh, so a former top is still looked at.
   for (Place& place : places_) {
-    if (place.file.kind() != Kind::kImage || std::ranges::count(paths, place.file.path()) > 0 ||
-        std::ranges::count(backing, place.file.path()) == 0)
-      continue;
+    if (place.file.kind() != Kind::kImage || is_among(paths, place)) continue;
     place.file.unlock();
     place.file = MarkFile(Kind::kBackingImage, place.file.path());
   }
   std::erase_if(places_, [&](const Place& place) {
-    return place.file.kind() != Kind::kOwnFile &&
-           std::ranges::count(paths_of(place.file.kind()), place.file.path()) == 0;
+    return place.file.kind() == Kind::kBackingImage && !place.stale_on &&
+           (is_among(paths, place) || !is_among(backing, place));  // Below a filter it is in both.
   });
   // Under a second name a file would be found locked, by ourselves.
   for (Kind kind : {Kind::kImage, Kind::kBackingImage}) {
@@ -185,6 +186,17 @@ Result<> Fence::check_not_stale() {
     PF_TRY(check_fresh(place));
   }
   return {};
+}
+
+// Where QEMU's locks have kept others off, a directory that fails must not cost the only copy.
+Result<> Fence::check_may_close() {
+  ScopedLock lock(mutex_);
+  auto is_exposed = [this](Place& place) {
+    return place.file.kind() == Kind::kImage &&
+           (place.is_left_unguarded || !place.file.finds_qemus_locks() || !look_at(place));
+  };
+  return state_ == State::kStopped && std::ranges::any_of(places_, is_exposed) ? look_at_all()
+                                                                               : Result<>();
 }
 
 Result<> Fence::check() {
@@ -303,10 +315,14 @@ Result<> Fence::renew() {
   ScopedLock lock(mutex_);
   if (state_ != State::kRunning) return {};
   Result<> is_fresh;
+  const bool is_open_below = std::ranges::any_of(places_, &Place::is_left_unguarded);
   for (Place& place : places_) {
-    if (!holds(place)) continue;
-    place.file.doubt();
-    if (Result<> noted = note_run_at(place); !noted) place.note(noted);
+    if (is_open_below && place.file.kind() == Kind::kBackingImage) {
+      std::ignore = look_below(place);
+    } else if (holds(place)) {
+      place.file.doubt();
+      if (Result<> noted = note_run_at(place); !noted) place.note(noted);
+    }
     if (is_fresh) is_fresh = check_fresh(place);
   }
   sum_up_troubles();

@@ -59,6 +59,8 @@ class Fence {
 
   // Fails only if a mark shows a later run, or has shown one.
   Result<> check_not_stale();
+  // Whether a QEMU may write its tables to the images as it exits.
+  Result<> check_may_close();
   // Whether this copy could start now.
   Result<> check();
   // The same, and if so, nothing else can start before let_go() or handle_stop(). A copy that the

@@ -390,6 +390,17 @@ TEST(Fence, AnotherFileOfTheVmsNameIsLeftAlone) {
   }
 }
 
+TEST(Fence, AnImageBelowAFilterIsLockedAgainAfterACommit) {
+  ScratchDir storage;
+  const std::string base = storage.write("base", ""), top = storage.write("top", "");
+  Fence owner("db", 0, Fence::ImageLocks::kOurs, ""), other("db", 0, Fence::ImageLocks::kOurs, "");
+  owner.set_disks({top}, {top, base});
+  ASSERT_TRUE(owner.start());
+  for (Fence* fence : {&owner, &other}) fence->set_disks({base}, {base});
+  owner.handle_plug();
+  EXPECT_THAT(refusal(other.start()), HasSubstr("has locked"));
+}
+
 TEST(Fence, TicketsTellNamesakesApart) {
   ScratchDir storage;
   Fence one("db", 1, Fence::ImageLocks::kOurs, storage.path());

@@ -128,6 +128,11 @@ WholeLock MarkFile::whole_lock(uint32_t vm) const {
   return {.is_used = true, .is_the_vmms = own_locks_on(file_).contains(0)};
 }
 
+bool MarkFile::finds_qemus_locks() const {
+  const Result<MarkFile> opened = open();
+  return opened && opened->is_guarded_by_qemu();
+}
+
 Fd MarkFile::reserve() const {
   Result<MarkFile> opened = open();
   if (!opened || !set_lock(opened->file_, F_RDLCK, kReservationsByte)) return {};

@@ -35,6 +35,9 @@ class MarkFile {
   // Whether a writer has locked all of it, as some VMMs do while their VM runs.
   WholeLock find_whole_lock(uint32_t vm) const;
 
+  // As is_guarded_by_qemu(), without the VM's lock.
+  bool finds_qemus_locks() const;
+
   // Takes a shared lock that only is_reserved() heeds. It lasts as long as the descriptor, which is
   // empty if that has failed.
   Fd reserve() const;

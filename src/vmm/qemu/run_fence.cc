@@ -105,7 +105,8 @@ void RunFence::handle_shutdown() {
   if (runs_()) return;
   const Result<Files> disks = list_disks();
   if (!disks || !disks->have_tables || block_layer::has_inactive()) return;
-  if (const Result<> is_fresh = check(); !is_fresh) {
+  use_disks(disks);
+  if (const Result<> is_fresh = check_may_close(); !is_fresh) {
     say({"QEMU exits without closing its disks, since ", is_fresh.error().message});
     ::_exit(EXIT_SUCCESS);
   }
