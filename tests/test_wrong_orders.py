@@ -11,7 +11,7 @@ from staging import SMALL_STORM, Staged, restart
 from support import assert_healthy, assert_runs_on
 from test_figures_of_a_move import scrape
 from test_metrics import scraped_host
-from test_second_attempt import kill, take_back
+from test_second_attempt import await_the_question, kill, take_back
 from test_stale_copies import load_all_unheard, strand_at_the_destination
 from test_take_over import assert_taken_over, take_over
 from wire import Stage
@@ -104,3 +104,17 @@ def test_but_it_raises_the_alarm_if_its_vmms_user_starts_that_copy(rig, b, monke
         leaving.ask("start")
         wait_until(lambda: a.status(move.id).runs_twice, "the alarm")
         assert scrape(a, r"^pageferry_double_runs_total (\d+)") == ["1"]
+
+
+def test_a_wrong_take_back_at_a_source_without_a_vmm_is_made_good_by_a_retry(rig, a, b):
+    with Staged(rig, a, b, SMALL_STORM) as move:
+        move.reach("given-up").relay.let_hear(source=Stage.PAUSED, destination=Stage.LOST)
+        move.arriving.wait("resumed")
+        move.cut_off()
+        kill(move.leaving, a)
+        take_back(move)
+        await_the_question(move)
+        move.go_on()
+        a.retry(move.id)
+        assert a.wait(move.id).outcome == b.wait(move.id).outcome == "completed"
+        assert_healthy(move.arriving)

@@ -10,6 +10,8 @@ Found by an independent tester of the fence.
 
 **Fix.** The order is noted in the ledger, keeps every lane down, and has the VMM told to resume. The move ends once that succeeds, or the VMM has noted that it began. If every try fails before that, or the VMM dies first, the order is called off, `status` says why, and the move goes on. A VMM's user can start the VM after a failed resume, so the note is watched from then on. The last release's library writes that note too.
 
+A source without a VMM has nobody to ask, and leaves its attempt as before. If the VM does run there, `retry` joins that attempt again, and the move completes.
+
 **Not chosen.** A command that only asks the fence. Running VMMs would not know it, and its answer is old news by the time of the resume.
 
 **What the first draft got wrong.** It had been written without being built.
