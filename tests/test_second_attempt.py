@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from boots import boot_past_the_guard
+from boots import boot_past_the_guard, lose_the_destinations_notice
 from fake_vmm import FakeVmm
 from relay import final_memory
 from rig import procfs, wait_until
@@ -411,6 +411,7 @@ def test_retry_is_refused_while_an_attempt_is_under_way(rig, a, b):
 def test_no_attempt_begins_where_the_vm_has_run_since(rig, a, b):
     with Staged(rig, a, b) as move:
         kill_both(move)
+        lose_the_destinations_notice(move)
         fresh, c = rig.vm(SMALL, name=move.vm.name), rig.host("c")
         fresh.boot(b), fresh.expect(c)
         assert b.wait(b.migrate(fresh.name, c).id).outcome == "completed"
