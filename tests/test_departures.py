@@ -32,6 +32,12 @@ class Trip:
             await_no_notice(source)
 
 
+def share_a_fence(rig, monkeypatch):
+    (fence := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    return fence
+
+
 def records_of(host):
     return Path(f"{host.vmm_socket}.left")
 
@@ -67,8 +73,7 @@ def test_nor_after_a_move_that_was_cancelled(rig, a, b):
 
 @pytest.mark.parametrize("agent", ["runs", "is down"])
 def test_nor_does_the_failover_of_a_vm_with_a_fence(rig, monkeypatch, agent):
-    (fence := rig.directory / "fence").mkdir()
-    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    share_a_fence(rig, monkeypatch)
     trip = Trip(rig, a := rig.host("a"), b := rig.host("b"))
     assert_no_boot(rig, trip, a, "would run twice")
     b.kill(), end(trip.vmm)
@@ -240,4 +245,25 @@ def test_nor_after_a_reboot_with_an_empty_disk(rig, a, b):
     lose_power(a)
     shutil.rmtree(a.config["state_dir"])
     a.start()
+    assert_is_no_second_copy(rig, trip, a)
+
+
+def test_a_vm_that_has_lost_its_fence_leaves_as_one_without(rig, monkeypatch):
+    fence = share_a_fence(rig, monkeypatch)
+    trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
+    assert not why_no_fence(a, trip.vm.name)
+    shutil.rmtree(fence)
+    moved(trip.vm, a, b)
+    a.kill()
+    assert_no_boot(rig, trip, a, "no agent is here to ask")
+
+
+@known_issue("a source does not learn that its destination lacks the fence")
+def test_so_does_one_whose_destination_has_none(rig, monkeypatch):
+    fence = share_a_fence(rig, monkeypatch)
+    trip = Trip(rig, a := rig.host("a"))
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence / "missing"))
+    moved(trip.vm, a, rig.host("b"))
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    a.kill()
     assert_is_no_second_copy(rig, trip, a)

@@ -10,6 +10,8 @@ Found by an independent tester. The destination's launcher fails, and so does th
 
 That also mends a second run that was known by reading: if a launcher's wrapper dropped its environment, its supervisor got in once `launcher.timeout` had passed.
 
+A tester found that this costs a fenced VM the word too, if its source dies and a failover boots it here within `launcher.timeout`. That stays: the destination cannot know of the fence, nor tell that boot from the launcher's.
+
 To ask the source was considered. A destination does not know where its source listens.
 
 **Tests.** The last two in [test_library_contract.py](../../../tests/test_library_contract.py).

@@ -71,8 +71,16 @@ Result<> Departures::note(const std::string& vm, Departure departure, bool is_pi
     bool is_its_own = record && record->move == departure.move;
     if (is_picked_up && record && !record->move.empty() && !is_its_own) return;
     // A VMM that has gone, or has only just attached again, does not tell of its fence.
-    if (is_its_own && record->refuses != kUnlessDenied) departure.refuses = record->refuses;
+    if (is_its_own && (is_picked_up || record->refuses == kAlways))
+      departure.refuses = record->refuses;
     record = departure;
+  });
+}
+
+void Departures::note_no_fence(const std::string& vm, const std::string& move) {
+  std::ignore = change(vm, [&](Slot& record) {
+    if (record && record->move == move && record->refuses == kIfItRuns)
+      record->refuses = kUnlessDenied;
   });
 }
 

@@ -28,6 +28,7 @@ class Departures {
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
   // leaves it alone.
   Result<> note(const std::string& vm, Departure departure, bool is_picked_up);
+  void note_no_fence(const std::string& vm, const std::string& move);
   // A former destination of that move has taken the VM over.
   void redirect(const std::string& vm, const std::string& move, const std::string& peer,
                 const std::string& address);
