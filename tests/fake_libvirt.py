@@ -14,16 +14,20 @@ class FakeLibvirt(contextlib.AbstractContextManager):
         self.run_dir, self._uuids = folder / "qemu", {}
         self.run_dir.mkdir(parents=True)
         self.socket = folder / "libvirt-sock-ro"
-        self._server = socketserver.UnixStreamServer(str(self.socket), self._serve)
+        self._server = socketserver.ThreadingUnixStreamServer(str(self.socket), self._serve)
+        self._server.daemon_threads = True  # An agent stays on the line for events.
         threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
 
     def __exit__(self, *_):
         self._server.shutdown()
         self._server.server_close()
 
+    def define(self, name, its_uuid):
+        self._uuids[name] = uuid.UUID(its_uuid).bytes
+
     def start(self, name, its_uuid, qemu):
         """Starts the Tenant `qemu` as the QEMU of a domain."""
-        self._uuids[name] = uuid.UUID(its_uuid).bytes
+        self.define(name, its_uuid)
         (self.run_dir / f"{name}.xml").touch()
         return qemu.start(pid_file=self.run_dir / f"{name}.pid")
 

@@ -10,8 +10,8 @@ import uuid
 from pathlib import Path
 
 import pytest
-from fleets import happens, start_fleet
-from known import known_issue, the_known_issue
+from fake_libvirt import FakeLibvirt
+from fleets import start_fleet
 from rig import wait_until
 from rig.process import Process
 from staging import SMALL
@@ -23,6 +23,7 @@ pytestmark = pytest.mark.heavy
 LIAR, HONEST = 4242, 4343
 POSTCOPY, MOVED, FAILED = 1, 3, 6
 ODD_NAME = "my domain"  # Such a domain goes by its UUID.
+ITS_UUID = str(uuid.UUID(int=777))
 
 # Attaches the VMs that it is given, and then passes each line of its input on as facts.
 VMM = """
@@ -85,9 +86,15 @@ def vmm(host, user, domain=None, vms=()):
 
 
 @pytest.fixture
-def run_dir(rig):
-    (folder := rig.directory / "qemu").mkdir()
-    return folder
+def libvirt(rig):
+    with FakeLibvirt(rig.directory) as libvirt:
+        libvirt.define(ODD_NAME, ITS_UUID)
+        yield libvirt
+
+
+@pytest.fixture
+def run_dir(libvirt):
+    return libvirt.run_dir
 
 
 @pytest.fixture
@@ -112,24 +119,22 @@ def outcome_after_a_shutdown(rig, host, move):
     return host.status(move).outcome
 
 
-@known_issue("malformed facts hold up the agent's API")
-def test_an_answer_does_not_wait_for_a_strangers_facts_to_be_parsed(a):
+@pytest.mark.parametrize("domain", [None, "mine"])
+def test_an_answer_does_not_wait_for_a_flood_of_facts_to_be_parsed(a, domain):
     def work_before_an_answer(letter):
-        with vmm(a, LIAR) as stranger:
+        with vmm(a, LIAR, domain) as liar:
             a.pause()
             for _ in range(400):
-                stranger.send(letter * 130_000)
+                liar.send(letter * 130_000)
             before = a.cpu_seconds()
             a.resume()
             a.vms()
             return a.cpu_seconds() - before
 
     refused_at_once, nested = work_before_an_answer("]"), work_before_an_answer("[")
-    with the_known_issue():
-        assert nested < 2 * refused_at_once + 0.2
+    assert nested < 2 * refused_at_once + 0.2
 
 
-@known_issue("a QEMU whose domain has an odd name can speak of any UUID")
 def test_a_qemu_cannot_say_that_another_vm_has_moved(rig, a, b):
     victim = str(uuid.UUID(int=1))
     a.cancel(begin_precopy(rig, a, b, victim))
@@ -137,44 +142,59 @@ def test_a_qemu_cannot_say_that_another_vm_has_moved(rig, a, b):
     with vmm(a, LIAR, ODD_NAME) as liar:
         liar.tell(victim, [1], MOVED)
         said = a.cli("status", "--watch", victim)
-    with the_known_issue():
-        assert said.returncode == 11 and "Moved" not in said.stdout, said.stdout
+    assert said.returncode == 11 and "Moved" not in said.stdout, said.stdout
 
 
-@known_issue("a QEMU whose domain has an odd name can speak of any UUID")
 def test_a_qemu_cannot_push_out_the_records_of_another_domain(a):
     with vmm(a, HONEST, "db") as honest, vmm(a, LIAR, ODD_NAME) as liar:
         honest.tell("db", [1])
         assert a.status("db").outcome == "failed"
         liar.fill([str(uuid.UUID(int=n + 1)) for n in range(32)], "x")
         said = a.cli("status", "db")
-    with the_known_issue():
-        assert said.returncode == 0, said.stderr
+    assert said.returncode == 0, said.stderr
+
+
+def test_an_owner_of_many_names_cannot_push_them_out_either(a):
+    names = [f"tenant-{n}" for n in range(32)]
+    with vmm(a, HONEST, "db") as honest, vmm(a, LIAR, vms=names) as liar:
+        honest.tell("db", [1])
+        liar.fill(names, "x")
+        assert a.status("db").outcome == "failed"
+
+
+def test_a_qemu_is_heard_under_its_uuid_once_libvirtd_has_told_that(a, libvirt):
+    away = libvirt.socket.rename(libvirt.socket.with_name("away"))
+    with vmm(a, HONEST, ODD_NAME) as qemu:
+
+        def is_heard(id):
+            qemu.tell(ITS_UUID, [id], text=f"try {id}")
+            return f"try {id}" in a.cli("status", ITS_UUID).stdout
+
+        assert not is_heard(1)
+        away.rename(libvirt.socket)
+        wait_until(lambda: is_heard(1), "its next call to be heard")
+        libvirt.socket.rename(away)
+        assert is_heard(2)
 
 
 def tell_long_texts(host):
-    names = [f"tenant-{n}" for n in range(24)]
-    with vmm(host, LIAR, vms=names) as liar:
-        liar.fill(names, "x" * 2048)
+    for name in (f"tenant-{n}" for n in range(24)):
+        with vmm(host, LIAR, name) as liar:
+            liar.fill([name], "x" * 2048)
 
 
-@known_issue("long texts in facts make the list of moves too large")
 def test_long_texts_do_not_break_the_list(a):
     tell_long_texts(a)
     listed = a.cli("list")
-    with the_known_issue():
-        assert listed.returncode == 0, listed.stderr
+    assert listed.returncode == 0, listed.stderr
 
 
-@known_issue("long texts in facts make the list of moves too large")
 def test_long_texts_do_not_keep_a_shutdown_from_cancelling(rig, a, b):
     tell_long_texts(a)
     outcome = outcome_after_a_shutdown(rig, a, begin_precopy(rig, a, b, "other"))
-    with the_known_issue():
-        assert outcome == "cancelled"
+    assert outcome == "cancelled"
 
 
-@known_issue("long texts in facts make the list of moves too large")
 def test_long_texts_do_not_make_a_restart_forget_other_domains(a):
     with vmm(a, HONEST, "db") as honest:
         honest.tell("db", [1])
@@ -183,33 +203,41 @@ def test_long_texts_do_not_make_a_restart_forget_other_domains(a):
         assert a.stop() == 0
         a.start()
         said = a.cli("status", "db")
-    with the_known_issue():
-        assert said.returncode == 0, said.stderr
+    assert said.returncode == 0, said.stderr
 
 
-@known_issue("a VMM can give its attempt the id of another VM's move")
 def test_a_borrowed_id_does_not_keep_a_shutdown_from_cancelling(rig, a, b):
     move = begin_precopy(rig, a, b, "other")
     with vmm(a, LIAR, "mine") as liar:
         liar.tell("mine", [int(move, 16)], POSTCOPY)
+        assert a.status("mine").phase == "postcopy"
         outcome = outcome_after_a_shutdown(rig, a, move)
-    with the_known_issue():
-        assert outcome == "cancelled"
+    assert outcome == "cancelled"
 
 
-@known_issue("a QEMU's command line can make the planner refuse its host")
 @pytest.mark.usefixtures("grpc_over_tls")
-def test_a_long_uuid_does_not_silence_a_host(rig, run_dir):
+@pytest.mark.parametrize("word", ["u" * 256, "db"], ids=["long", "anothers"])
+def test_a_word_that_is_no_uuid_hides_nothing_from_the_planner(rig, run_dir, word):
     plane, a, _ = start_fleet(rig, dict(a=["db"], b=[]), a={"libvirt.run_dir": run_dir})
     a.host.kill()
     wait_until(lambda: plane.hosts()["a"]["silent"], "the planner to miss it", every=0.2)
     script = "setpriv --pdeathsig KILL sleep 900; exit"
-    qemu = rig.adopt(Process(["sh", "-c", script, "-m", "16", "-uuid", "u" * 256], os.devnull))
+    qemu = rig.adopt(Process(["sh", "-c", script, "-m", "16", "-uuid", word], os.devnull))
     wait_until(lambda: b"\0-m\0" in Path(f"/proc/{qemu.pid}/cmdline").read_bytes(), "a QEMU")
     (run_dir / f"{ODD_NAME}.pid").write_text(str(qemu.pid))
     (run_dir / f"{ODD_NAME}.xml").touch()
     a.host.start()
     wait_until(lambda: len(a.host.vms()) == 2, "the agent to see both VMs")
-    is_heard = happens(lambda: plane.hosts()["a"]["vms"] == 2, 5)
-    with the_known_issue():
-        assert is_heard
+    wait_until(lambda: plane.hosts()["a"]["vms"] == 2, "the planner to see both", every=0.2)
+
+
+@pytest.mark.usefixtures("grpc_over_tls")
+def test_a_long_destination_does_not_silence_a_host(rig, run_dir):
+    settings = {"libvirt.run_dir": run_dir, "local.vmm_users": [LIAR]}
+    plane, a = start_fleet(rig, dict(a=[]), a=settings)
+    a.host.directory.chmod(0o755)
+    with vmm(a.host, LIAR, "mine") as liar:
+        liar.tell("mine", [1], POSTCOPY, "x" * 256)
+        assert a.host.status("mine").phase == "postcopy"
+        rig.vm(SMALL, name="db").boot(a.host)
+        wait_until(lambda: plane.hosts()["a"].get("vms") == 2, "the next report", every=0.2)

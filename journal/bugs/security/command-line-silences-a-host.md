@@ -1,11 +1,13 @@
 # One QEMU's command line makes the planner hang up on its host
 
-**Open.** No fix was tried, for lack of time.
+**Fixed.** Cost: none.
 
 Found by an independent tester. A domain with an odd name goes by the word after `-uuid`, which its QEMU can rewrite. With 256 bytes there, the planner refuses every report. The host is silent, and none of its VMs can be drained.
 
 **Cause.** The agent's `read_command_line` allows 2,048 bytes, and the planner's `check_bounds` 255.
 
-**A likely cure.** Take that word only if it is a UUID, and report the domain under a name of the agent's own otherwise.
+**Fix.** That word is taken only if it is a UUID, and [libvirtd's word](qemu-speaks-for-any-uuid.md) overrules it. Otherwise the domain is listed under libvirt's name, which is a file's and so short enough, as one that cannot be moved. A command line gives at most 512 regions.
 
-**Test.** `test_a_long_uuid_does_not_silence_a_host` is expected to fail.
+**The same mistake elsewhere.** With `-uuid db` the domain hid behind the VM `db`. And any domain's QEMU could silence its host by an attempt whose destination had 256 bytes. That is now cut, and a domain has one open attempt at most, since the planner bounds those too.
+
+**Tests.** `test_a_word_that_is_no_uuid_hides_nothing_from_the_planner` and `test_a_long_destination_does_not_silence_a_host`.

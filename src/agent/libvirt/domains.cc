@@ -29,6 +29,8 @@ constexpr Duration kMoment = 100ms;
 constexpr Duration kRestAfterSilence = 2s;
 // Two changes of a file within this long may have the same time.
 constexpr Duration kFileTick = 20ms;
+// More than QEMU has nodes and slots. A command line must not swell the host's reports.
+constexpr int kMostBackends = 512;
 
 // A domain's own folder is closed to us, but it is in the same file system as those around it.
 uint64_t page_bytes_at(fs::path path) {
@@ -55,6 +57,7 @@ void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
 
 void add_backend(v1::Vm& vm, const json& object) {
   if (!text_in(object, "qom-type").starts_with("memory-backend-")) return;
+  if (vm.regions_size() >= kMostBackends) return;
   std::string folder = text_in(object, "mem-path");
   add_region(vm, number_in(object, "size", 0),
              folder.empty() ? number_in(object, "hugetlbsize", 4 * kKiB) : page_bytes_at(folder));
@@ -84,7 +87,7 @@ Options read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Regi
     if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
     if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
       fixed.push_back(vm.regions(before));
-    if (option == "-uuid" && !validate_vm_name(vm.name())) vm.set_name(printable(value));
+    if (option == "-uuid" && !validate_vm_name(vm.name()) && uuid_in(value)) vm.set_name(value);
   }
   if (vm.regions().empty() && bytes > 0) add_region(vm, bytes, 4 * kKiB);
   if (fixed.empty() && !vm.regions().empty()) fixed.push_back(vm.regions(0));
@@ -217,6 +220,30 @@ Result<std::optional<Domains::Qemu>> Domains::qemu_of(const std::string& vm, pid
     return Qemu{vm, PF_TRY(writer_of(run_dir_ / (vm + ".pid")))};
   }
   if (error) return fail("looking for {} in {}: {}", vm, run_dir_.native(), error.message());
+  return std::nullopt;
+}
+
+Result<std::map<pid_t, std::string>> Domains::vms_by_qemu() {
+  std::map<pid_t, std::string> vms;
+  Uuids before = uuids_.load(), found;
+  for (const std::string& name : PF_TRY(names())) {
+    pid_t qemu = writer_of(run_dir_ / (name + ".pid")).value_or(0);
+    if (qemu == 0) continue;
+    vms[qemu] = name;
+    if (validate_vm_name(name)) continue;
+    const std::string& known = before[{name, qemu}];
+    vms[qemu] = found[{name, qemu}] = known.empty() ? told_uuid(name).value_or("") : known;
+  }
+  uuids_.store(std::move(found));
+  return vms;
+}
+
+std::optional<std::string> Domains::told_uuid(const std::string& name) const {
+  const Instant asked = now();
+  if (asked < looks_up_again_at_.load()) return std::nullopt;
+  if (Result<Uuid> uuid = glance_at_uuid(socket(), name)) return to_text(*uuid);
+  // So a libvirtd that hangs takes a small share of the time, and one that refuses delays nobody.
+  looks_up_again_at_.store(now() + std::min<Duration>(10 * (now() - asked), kRestAfterSilence));
   return std::nullopt;
 }
 
@@ -380,6 +407,9 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   vm.set_managed(true);
   std::vector<v1::Region> regions;
   Options options = read_command_line(proc_ / std::to_string(pid) / "cmdline", vm, regions);
+  // QEMU can rewrite its command line, and name another's UUID there.
+  if (!validate_vm_name(name) && is_uuid(vm.name()))
+    vm.set_name(told_uuid(name).value_or(vm.name()));
   return {.vm = std::move(vm),
           .without_dimms = std::move(regions),
           .has_slots = options.has_slots,

@@ -46,6 +46,10 @@ class Domains {
   // The QEMU of a domain whose name is no name for a VM means that domain by any UUID.
   Result<std::optional<Qemu>> qemu_of(const std::string& vm, pid_t process) const;
 
+  // The VM that each living QEMU stands for, on the word of the kernel and of libvirtd alone. It is
+  // empty for a domain that goes by its UUID, until libvirtd has told that. It waits only a moment.
+  Result<std::map<pid_t, std::string>> vms_by_qemu();
+
   // What the living QEMUs that go by this name say of themselves. `only_booted` leaves out those
   // that were started to take a domain from a stream.
   Result<std::vector<Uuid>> uuids_of_live(const std::string& vm, bool only_booted) const;
@@ -93,18 +97,22 @@ class Domains {
     std::optional<bool> has_arrived;
   };
   using Known = std::map<std::string, Domain>;
+  using Uuids = std::map<std::pair<std::string, pid_t>, std::string>;  // By name and QEMU.
 
   std::filesystem::path socket() const { return run_dir_ / "../libvirt-sock-ro"; }
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
   Domain describe(const std::string& name, const Known& known) const;
+  std::optional<std::string> told_uuid(const std::string& name) const;
   void follow_dimms(const std::string& name, Domain& domain);
 
   const std::filesystem::path run_dir_;
   const std::filesystem::path proc_;
   // By libvirt's name. Reading a command line takes a lock that the guest's faults need too.
   Synchronized<Known> known_;
-  Synchronized<Instant> asks_again_at_;     // After libvirtd has not answered.
-  Synchronized<Instant> glances_again_at_;  // The same for last_state_of().
+  Synchronized<Instant> asks_again_at_;              // After libvirtd has not answered.
+  Synchronized<Instant> glances_again_at_;           // The same for last_state_of().
+  mutable Synchronized<Instant> looks_up_again_at_;  // And for told_uuid().
+  Synchronized<Uuids> uuids_;
 };
 
 }  // namespace pageferry

@@ -19,9 +19,13 @@ class FactsListening : public testing::Test {
 
   ScratchDir dir_;
   std::atomic<int64_t> last_heard_ = -1;
+  std::atomic<int> times_heard_ = 0;
   std::unique_ptr<FactsListener> listener_ = *FactsListener::start(
-      dir_ / "facts", {}, [](const std::string& vm, pid_t) { return vm == "db"; },
-      [this](const vmm::Facts& facts) { last_heard_ = facts.stopped_unix_ms; });
+      dir_ / "facts", {}, [] { return std::vector<FactsListener::Vmm>{{::getpid(), "db", true}}; },
+      [this](const vmm::Facts& facts) {
+        last_heard_ = facts.stopped_unix_ms;
+        ++times_heard_;
+      });
 };
 
 TEST_F(FactsListening, HasTheLatestAtOnceAndNothingAfterAHangUp) {
@@ -50,6 +54,24 @@ TEST_F(FactsListening, KeepsOneConnectionOfAProcess) {
   listener_->catch_up();
   EXPECT_TRUE(vmm::hung_up(first));
   EXPECT_FALSE(vmm::hung_up(second));
+}
+
+TEST_F(FactsListening, BoundsAllThatIsTold) {
+  const std::string text(4000, 'x');
+  const vmm::Attempt open{.destination = text, .obstacle = text, .error = text};
+  Fd socket = call();
+  send(socket, vmm::encode({.vm = "db", .blocker = text, .attempts = {open, open}}));
+  const vmm::Facts facts = listener_->catch_up().at(::getpid());
+  const vmm::Attempt& last = facts.attempts.at(1);
+  for (const std::string& one : {facts.blocker, last.obstacle, last.error})
+    EXPECT_EQ(one.size(), vmm::Facts::kMostTextBytes);
+  EXPECT_EQ(last.destination.size(), vmm::Facts::kMostAddressBytes);
+  EXPECT_TRUE(facts.attempts.front().has_ended());
+  EXPECT_FALSE(last.has_ended());
+
+  send(socket, R"({"vm": "db", "more": )" + std::string(600, '[') + std::string(600, ']') + "}");
+  EXPECT_TRUE(listener_->catch_up().empty());
+  EXPECT_EQ(times_heard_, 1);
 }
 
 }  // namespace

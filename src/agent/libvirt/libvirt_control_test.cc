@@ -28,14 +28,14 @@ TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
   dir.write("run/my desktop.pid", "8");
   dir.write("proc/8/cmdline",
             "qemu\0-m\0"
-            "16\0-object\0not json\0-uuid\0ab-cd\0"sv);
+            "16\0-object\0not json\0-uuid\0ab5c1b7e-41d2-4f0e-9f6b-2a1c3d4e5f60\0"sv);
   dir.write("proc/8/status", "RssAnon:\t 4096 kB\nRssFile:\t 999 kB\nRssShmem:\t 2048 kB\n");
 
   Domains domains(dir / "run", dir / "proc");
   std::vector<v1::Vm> all = *domains.list();
   ASSERT_EQ(all.size(), 3U);
   EXPECT_EQ(all[0].regions(0).ShortDebugString(), "bytes: 4194304 page_bytes: 2097152");
-  EXPECT_EQ(all[1].name(), "ab-cd");
+  EXPECT_EQ(all[1].name(), "ab5c1b7e-41d2-4f0e-9f6b-2a1c3d4e5f60");
   EXPECT_EQ(all[1].regions(0).ShortDebugString(), "bytes: 16777216 page_bytes: 4096");
   EXPECT_EQ(all[1].unallocated_bytes(), 10 * kMiB);
   EXPECT_TRUE(all[2].regions().empty());

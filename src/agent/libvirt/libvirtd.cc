@@ -160,8 +160,9 @@ class Client {
   std::function<bool()> is_moot_;
 };
 
-Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domain) {
-  Client client = PF_TRY(Client::connect(socket, kPatience));
+Result<Uuid> look_up(const std::filesystem::path& socket, std::string_view domain,
+                     Duration patience) {
+  Client client = PF_TRY(Client::connect(socket, patience));
   std::string name = text(domain);
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, name));
   Uuid uuid;
@@ -214,10 +215,14 @@ std::vector<DomainMemory::Dimm> dimms_in(std::string_view reply) {
 }  // namespace
 
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain) {
-  Result<Uuid> uuid = look_up(socket, domain);
+  Result<Uuid> uuid = look_up(socket, domain, kPatience);
   if (uuid) return uuid;
   return fail("asking libvirtd at {} for the domain's UUID: {}", socket.native(),
               uuid.error().message);
+}
+
+Result<Uuid> glance_at_uuid(const std::filesystem::path& socket, std::string_view domain) {
+  return look_up(socket, domain, kMoment);
 }
 
 Result<> check_answers(const std::filesystem::path& socket) {

@@ -25,6 +25,8 @@ using Uuid = std::array<uint8_t, 16>;
 // Nothing else will do: libvirtd's files are for root alone, QEMU can rewrite its command line, and
 // virsh takes a name such as "7" for the number of another domain.
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain);
+// The same, but it waits only a moment.
+Result<Uuid> glance_at_uuid(const std::filesystem::path& socket, std::string_view domain);
 
 struct DomainMemory {
   struct Dimm {

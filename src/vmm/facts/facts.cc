@@ -15,15 +15,31 @@ std::string encode(const Facts& facts) {
 }
 
 Result<Facts> decode_facts(std::string_view packet) {
+  // Each key, value and bracket costs an allocation. Today's facts have at most 155.
+  constexpr size_t kMostTokens = 512;
+  auto count = [tokens = size_t{0}](auto&&...) mutable {
+    // The parser has no other way to be stopped.
+    if (++tokens > kMostTokens) throw std::length_error("too many tokens");
+    return true;
+  };
   Facts facts;
   try {
-    nlohmann::json::parse(packet).get_to(facts);
-  } catch (const nlohmann::json::exception&) {
+    nlohmann::json::parse(packet, count).get_to(facts);
+  } catch (const std::exception&) {
     return fail(Error::Kind::kInvalid, "a VMM's facts are malformed");
   }
   PF_TRY(validate_vm_name(facts.vm));
   if (facts.attempts.size() > Facts::kMostAttempts)
     return fail(Error::Kind::kInvalid, "a VMM tells of too many attempts");
+  auto cut = [](std::string& text, size_t bytes) { text = text.substr(0, bytes); };
+  cut(facts.blocker, Facts::kMostTextBytes);
+  for (Attempt& attempt : facts.attempts) {
+    cut(attempt.destination, Facts::kMostAddressBytes);
+    cut(attempt.obstacle, Facts::kMostTextBytes);
+    cut(attempt.error, Facts::kMostTextBytes);
+    if (!attempt.has_ended() && &attempt != &facts.attempts.back())
+      attempt.stage = Attempt::Stage::kUnknown;
+  }
   return facts;
 }
 

@@ -47,6 +47,7 @@ struct Attempt {
 struct Facts {
   static constexpr size_t kMostAttempts = 8;
   static constexpr size_t kMostTextBytes = 800;
+  static constexpr size_t kMostAddressBytes = 64;
   static constexpr size_t kMostBytes = 128 << 10;  // Even if JSON has to escape every letter.
 
   std::string vm;
@@ -58,7 +59,8 @@ struct Facts {
 };
 
 std::string encode(const Facts& facts);
-// It takes any input. What a newer QEMU has added is passed over.
+// It takes any input, at a bounded cost. What a newer QEMU has added is passed over, texts are cut
+// to their bounds, and only the last attempt is left open.
 Result<Facts> decode_facts(std::string_view packet);
 
 }  // namespace pageferry::vmm
