@@ -2,7 +2,6 @@
 
 import pytest
 from fleets import happens
-from known import known_issue, the_known_issue
 from rig import wait_until
 from staging import SMALL, Staged
 from test_library_contract import host_that_holds
@@ -10,13 +9,12 @@ from test_library_contract import host_that_holds
 pytestmark = pytest.mark.heavy
 
 
-@known_issue("offers of huge VMs keep another move's lanes out")
 def test_cut_lanes_come_back_while_another_migration_is_built(rig, a):
     """The hold stands for a flood of offers of 16 TiB, each of which takes 95 ms to build."""
     b, hold = host_that_holds(rig, "b", "HOLD_LEDGER_WHILE")
     with Staged(rig, a, b) as move:
         c, other = rig.host("c"), rig.vm(SMALL)
-        other.boot(c)
+        other.boot(c), other.expect(b)
         move.reach("postcopy").cut_off()
         hold.touch()
         c.migrate(other.name, b)
@@ -25,5 +23,5 @@ def test_cut_lanes_come_back_while_another_migration_is_built(rig, a):
         have_come_back = happens(lambda: move.relay.lanes() or a.status(move.id).outcome, 4)
         hold.unlink()
         move.assert_moves()
-        with the_known_issue():
-            assert have_come_back
+        assert have_come_back
+        assert c.wait(other.name).outcome == "completed"

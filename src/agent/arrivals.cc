@@ -22,7 +22,7 @@ wire::Frame reject(bool for_good, std::string_view reason) {
 
 }  // namespace
 
-std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
+std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helpers) {
   const wire::Hello& hello = greeted.hello;
   // A caller may have put its hello off until after a reload.
   if (greeted.connection->stream().is_peer_revoked()) {
@@ -30,16 +30,9 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
   }
   if (hello.purpose == wire::Purpose::kDebrief) return debriefs_.adopt(greeted);
   std::string peer = greeted.connection->peer();
-  auto hand_to = [&](Migration& migration) {
-    // The migration owns the connection, and refuses by itself until the disk has its ending.
-    greeted.connection->on_refusal([this, &migration](wire::Status& refusal) {
-      if (!migration.lacks_last_word()) return;
-      const ownership::Move copy = to_move(migration.status());
-      warn_of_later_run(copy, stores_.evidence_on(copy), refusal);
-    });
-    static_cast<Incoming&>(migration).adopt(std::move(greeted));
-    return std::nullopt;
-  };
+  // This is read before the roster, so that a migration is found in one or the other.
+  const std::optional<MigrationId> beginning = beginning_.load();
+  if (beginning == hello.id) return std::nullopt;
 
   // A last word goes to the ledgers first, so that one which is being saved has it too.
   Migrations running = roster_.under_way();
@@ -58,9 +51,13 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
   ownership::Verdict verdict = ownership::route(hello, peer, door_.takes_vms_from(peer), evidence);
   if (const auto* rejection = std::get_if<wire::Reject>(&verdict)) return *rejection;
   if (const auto* ending = std::get_if<wire::Status>(&verdict)) return *ending;
-  if (const auto* join = std::get_if<JoinMigration>(&verdict))
-    return hand_to(*running[join->index]);
-  if (std::holds_alternative<AnswerDryRun>(verdict)) return answer_dry_run(hello, peer);
+  if (const auto* join = std::get_if<JoinMigration>(&verdict)) {
+    hand_to(*running[join->index], std::move(greeted));
+    return std::nullopt;
+  }
+  const bool is_dry_run = std::holds_alternative<AnswerDryRun>(verdict);
+  if (beginning && !(is_dry_run && whereabouts::is_question(hello))) return std::nullopt;
+  if (is_dry_run) return answer_dry_run(hello, peer);
 
   return door_.hold([&](Door::State door) -> std::optional<wire::Frame> {
     if (Result<> open = door_.check_open_to(peer, door); !open) {
@@ -73,10 +70,35 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted) {
         !room) {
       return reject(true, room.error().message);
     }
-    Result<std::shared_ptr<Migration>> migration = begin_incoming(hello, peer);
-    if (!migration) return reject(false, migration.error().message);
-    return hand_to(**migration);
+    beginning_.store(hello.id);
+    helpers.spawn([this, first = std::move(greeted)]() mutable { begin(std::move(first)); });
+    return std::nullopt;
   });
+}
+
+void Arrivals::begin(Greeted greeted) {
+  const std::string peer = greeted.connection->peer();
+  auto migration = door_.hold([&](Door::State door) -> Result<std::shared_ptr<Migration>> {
+    PF_TRY(door_.check_open_to(peer, door));  // It may have closed since.
+    return begin_incoming(greeted.hello, peer);
+  });
+  if (migration) {
+    hand_to(**migration, std::move(greeted));
+  } else if (greeted.connection->send(reject(false, migration.error().message))) {
+    // The source calls again, whether or not it hears why.
+    std::ignore = greeted.connection->stream().finish();
+  }
+  beginning_.store(std::nullopt);
+}
+
+void Arrivals::hand_to(Migration& migration, Greeted greeted) {
+  // The migration owns the connection, and refuses by itself until the disk has its ending.
+  greeted.connection->on_refusal([this, &migration](wire::Status& refusal) {
+    if (!migration.lacks_last_word()) return;
+    const ownership::Move copy = to_move(migration.status());
+    warn_of_later_run(copy, stores_.evidence_on(copy), refusal);
+  });
+  static_cast<Incoming&>(migration).adopt(std::move(greeted));
 }
 
 std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,

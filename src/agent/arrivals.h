@@ -21,8 +21,8 @@ class Arrivals {
         stores_(stores),
         debriefs_(debriefs) {}
 
-  // Hands the connection on, or else returns the answer.
-  std::optional<wire::Frame> route(Greeted& greeted);
+  // As Acceptor::Route.
+  std::optional<wire::Frame> route(Greeted& greeted, ThreadGroup& helpers);
 
  private:
   struct Refusal {
@@ -31,6 +31,8 @@ class Arrivals {
     Error why;
   };
 
+  void hand_to(Migration& migration, Greeted greeted);
+  void begin(Greeted greeted);
   std::optional<wire::Frame> answer_dry_run(const wire::Hello& hello, const std::string& peer);
   Result<> check_room_for(std::string_view peer);
   Result<> check_headroom_for(MigrationId id, const std::string& peer);
@@ -44,6 +46,8 @@ class Arrivals {
   Stores& stores_;
   Debriefs& debriefs_;
   std::deque<Refusal> refusals_;  // The latest.
+  // The migration that a helper is building. That takes time by the VM's size, and holds the door.
+  Synchronized<std::optional<MigrationId>> beginning_;
 };
 
 }  // namespace pageferry

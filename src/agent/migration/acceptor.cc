@@ -111,7 +111,7 @@ Result<bool> Acceptor::advance(Caller& caller) {
   }
 
   Greeted greeted{std::move(caller.connection), *caller.hello};
-  std::optional<wire::Frame> answer = route_(greeted);
+  std::optional<wire::Frame> answer = route_(greeted, helpers_);
   caller.connection = std::move(greeted.connection);
   if (!answer) return !caller.connection;
   caller.hello.reset();

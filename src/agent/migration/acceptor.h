@@ -16,8 +16,9 @@ namespace pageferry {
 class Acceptor {
  public:
   // Takes the connection and returns nothing, or leaves it and returns a last frame for the peer.
-  // If it leaves it and returns nothing, it is asked again shortly.
-  using Route = std::function<std::optional<wire::Frame>(Greeted& greeted)>;
+  // If it leaves it and returns nothing, it is asked again shortly. It passes slow work to
+  // `helpers`, which end before the Acceptor does.
+  using Route = std::function<std::optional<wire::Frame>(Greeted& greeted, ThreadGroup& helpers)>;
 
   Acceptor(const Host& host, Route route, std::vector<Listener> listeners);
   ~Acceptor();
@@ -42,6 +43,7 @@ class Acceptor {
   std::list<Caller> callers_;  // Oldest first.
   Instant next_complaint_;
   EventFd stop_;
+  ThreadGroup helpers_;
   std::jthread thread_;
 };
 
