@@ -98,6 +98,7 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
 Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, const Record& record) {
   return door_.hold([&](Door::State) -> Result<std::shared_ptr<Migration>> {
     PF_TRY(door_.check_stays_up());
+    PF_TRY(roster_.check_room(Role::kSource));  // Another may have begun since the caller asked.
     PF_TRY(host_.vms.claim_leaving(vm));
     Result<std::unique_ptr<LedgerFile>> file =
         LedgerFile::create(vm->name(), vm->memory().shapes(), record);
