@@ -130,6 +130,18 @@ def test_nothing_is_launched_beside_a_vmm_that_still_starts(rig, a, why, then):
         assert launcher.host.vms()[vm.name].pid == pid and not os.listdir(launcher.folder)
 
 
+@pytest.mark.heavy
+def test_a_launch_that_hangs_takes_nothing_from_the_time_of_the_next(rig, a):
+    rig.config |= {"launcher.timeout": "20s"}
+    vm = rig.vm(SMALL)
+    with SlowLauncher(rig, vm) as launcher:
+        _, id = begin_twice(launcher, vm, a, "cancel")
+        second = launcher.await_launch()
+        a.wait(id, lambda now: now.outcome or now.total_s > 22)
+        launcher.let(second)
+        assert a.wait(id).outcome == "completed"
+
+
 @pytest.mark.parametrize("why", ["cancel", "restart"])
 def test_of_two_launched_vmms_one_gets_the_vm_and_the_other_is_freed(rig, a, why):
     vm = rig.vm(SMALL)

@@ -10,6 +10,8 @@ from staging import SMALL, Staged
 from support import ENDLESS, assert_runs_on
 from test_outdated_words import await_vmm, leave_paused
 from test_second_attempt import kill
+from test_stale_copies import load_all_unheard
+from test_take_over import assert_taken_over
 
 pytestmark = pytest.mark.heavy
 
@@ -82,6 +84,20 @@ def test_an_ending_outlasts_an_empty_disk_and_then_an_old_one(rig, a, b):
     restart_from(a, None)
     restart_from(a, backup)
     assert a.status(move).outcome == "completed"
+
+
+def test_what_is_added_to_an_ending_outlasts_a_disk_that_has_missed_it(rig, a, b):
+    with Staged(rig, a, b) as move:
+        load_all_unheard(move)
+        assert_taken_over(move)
+        a.cancel(move.id)
+        await_record_of_ending(a)
+        backup = back_up(a)
+        move.go_on()
+        wait_until(lambda: a.status(move.id).runs_twice, "the hosts to talk")
+        move.cut_off()
+        restart_from(a, backup)
+        assert a.status(move.id).runs_twice
 
 
 def test_an_abandoned_move_stays_closed_on_an_old_disk(rig, a, b):

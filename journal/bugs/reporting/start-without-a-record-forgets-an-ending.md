@@ -8,6 +8,8 @@ Found by an independent tester.
 
 **Cause.** The note beside the socket has the ending, but `ShownFigures::recall` deletes a source's note whose record the disk lacks. Nor has that note the VM's name.
 
-**Fix.** The note kept the whole record for one kind of ending, that of an attempt without a VMM. It now does so for every ending, and a starting agent puts those in the place of records that its disk lacks or has open, and writes them there. The notes go with the history's surplus. The same cures [an abandoned move on an old disk](../fleet/old-disk-opens-an-abandoned-move.md).
+**Fix.** The note kept the whole record for one kind of ending, that of an attempt without a VMM. It now does so for every ending, and a starting agent puts those in the place of its disk's, and writes them there. The notes go with the history's surplus. The same cures [an abandoned move on an old disk](../fleet/old-disk-opens-an-abandoned-move.md).
+
+**What failed.** At first an ending on the disk won over the note. The cure's tester then lost `RUNS TWICE`, which is added to an ending later.
 
 **Tests.** `test_the_ending_of_a_move_that_began_on_a_full_disk_outlasts_a_restart` and `test_an_ending_outlasts_an_empty_disk_and_then_an_old_one`.

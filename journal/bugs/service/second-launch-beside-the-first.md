@@ -10,4 +10,6 @@ Found by an independent tester, in plain use.
 
 **Fix.** It waits while such a launch has a living process, and launches as soon as that has gone. A launcher that leaves the VMM to a daemon is run again as before, since only the daemon knows what it has started.
 
+**What failed.** The wait first counted against the new move's own `launcher.timeout`, so one hung launch failed two moves. The cure's tester found that.
+
 **Test.** `test_nothing_is_launched_beside_a_vmm_that_still_starts`. The test of two launched VMMs now gets them from a daemon.

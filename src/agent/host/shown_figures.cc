@@ -106,7 +106,8 @@ std::set<std::string> ShownFigures::recall(Records& records) {
     const bool tells_of_pause = !text.fail();
     std::getline(text >> std::ws, figures.arrived_at);
     if (std::optional<v1::Migration> whole = from_hex(figures.record);
-        whole && whole->id() == id && !is_closed(records[id])) {
+        whole && whole->id() == id &&
+        whole->SerializeAsString() != records[id].SerializeAsString()) {
       records[id] = *std::move(whole);
       restored.insert(id);
     }
@@ -176,7 +177,8 @@ void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake)
     figures.outcome = has_stayed(migration.outcome()) || has_arrived ? migration.outcome()
                                                                      : v1::OUTCOME_UNSPECIFIED;
     figures.source_has_ended = migration.source_has_ended();
-    if (has_found_no_vmm(migration)) figures.record = to_hex(printable(migration));
+    if (figures.record.empty() && has_found_no_vmm(migration))
+      figures.record = to_hex(printable(migration));
   }
   without_record_.erase(migration.id());
   write(migration.id(), figures);

@@ -62,8 +62,8 @@ constexpr Phrase kSteps[] = {
     {Step::KIND_VMM_RESUME, "the VMM resuming the VM",
      "That includes taking over its disks. Read the VMM's log, and look at the VM's storage."},
     {Step::KIND_LOAD_FAULTS, "the VMM waiting for memory while it loaded",
-     "It touched memory that had yet to arrive, and needed whole pages. Leave less for postcopy "
-     "with --max-postcopy, or use smaller pages."},
+     "It touched memory that had yet to arrive, and needed whole pages. Use smaller pages, or for "
+     "a VM without a manager leave less for postcopy with --max-postcopy."},
     {Step::KIND_SENDING_AND_LOADING, "sending and loading the VM's state", kAskTheOther},
     {Step::KIND_WAITING_FOR_SOURCE, "waiting for the source's word", kAskTheOther},
     {Step::KIND_EARLIER_ATTEMPTS, "attempts that failed, and waiting for `retry`",

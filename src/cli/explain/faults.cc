@@ -21,8 +21,8 @@ constexpr Phrase kCauses[] = {
      "The agents were slow to pass requests on. Run `pageferry check` on both hosts, and see "
      "that threads.realtime is on."},
     {Slow::CAUSE_BEHIND_FAULTS, "behind other faults",
-     "More pages were wanted at once than the link could carry. Leave less for postcopy with "
-     "--max-postcopy, try --lend-pages, or move fewer VMs at once."},
+     "More pages were wanted at once than the link could carry. Move fewer VMs at once. A VM "
+     "without a manager can also take --max-postcopy or --lend-pages."},
     {Slow::CAUSE_BEHIND_BULK, "behind bulk",
      "Lower link.bulk_ahead if it was raised, and see that link.rate is no more than the link "
      "carries."},
@@ -39,8 +39,8 @@ constexpr Phrase kCauses[] = {
      "`pageferry check` there, and give it cores with threads.cpus. If it has them, send us the "
      "file from --trace."},
     {Slow::CAUSE_WIRE, "on the wire",
-     "That is what whole pages take on this link. Only --lend-pages, smaller pages or a faster "
-     "link make it less."},
+     "That is what whole pages take on this link. Only smaller pages or a faster link make it "
+     "less, or --lend-pages for a VM without a manager."},
     {Slow::CAUSE_NETWORK, "held up in the network",
      "Look for loss or a full queue between the hosts. Give link.urgent_dscp priority, allow BBR, "
      "and see that link.rate is no more than the link carries: see docs/network.md."},

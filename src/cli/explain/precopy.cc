@@ -17,7 +17,8 @@ constexpr double kMattersMs = 1000;
 constexpr double kStandsOut = 0.5;
 
 constexpr std::string_view kTooBusy =
-    "For less postcopy, let --max-postcopy slow the guest, or move the VM when it writes less.";
+    "For less postcopy, move the VM when it writes less, or slow its guest: with --max-postcopy, "
+    "or for a domain with virsh's --auto-converge.";
 constexpr std::string_view kRaiseTheCap =
     "Raise --max-postcopy or the manager's downtime, or end precopy with `pageferry postcopy`.";
 

@@ -88,6 +88,8 @@ class DestinationEnvironment : public virtual Environment {
   virtual bool has_run_here_since() { return false; }
   // The VM still runs at its source, so those so far were not of this VM. The lock is held too.
   virtual void forget_other_runs() {}
+  // Whether a launch for an earlier migration may yet bring a VMM for this VM.
+  virtual bool is_vmm_starting() { return false; }
   // Returns nothing if the host has no launcher.
   virtual Result<std::optional<Launch>> launch_vmm() = 0;
 };
