@@ -81,6 +81,7 @@ class FakeVmm:
         # What attach() tells the agent.
         self.regions, self.files = [(self.address, self.size, 0)], [self.memory]
         self.userfaultfd, self.pagemap = userfaultfd(), open("/proc/self/pagemap", "rb")
+        self.source = ""
         self.socket = None
 
     def attach(self, host):
@@ -88,7 +89,8 @@ class FakeVmm:
         body = struct.pack("=H", len(self.name)) + self.name.encode() + bytes([len(self.regions)])
         body += b"".join(struct.pack("=QQQ16x", *region) for region in self.regions)
         body += bytes([False, self.incoming, False, self.ledger is not None, False, 0])
-        body += struct.pack("=HQ", 0, self.ticket)
+        body += struct.pack("=H", len(self.source)) + self.source.encode()
+        body += struct.pack("=Q", self.ticket)
         files = [*self.files, self.userfaultfd, self.pagemap, self.ledger]
         self.socket = connect(host)
         self._send(message(ATTACH, body), files)

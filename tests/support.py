@@ -91,9 +91,9 @@ def is_stopped(process):
     return all(") T " in stat for stat in procfs.threads(process.pid, "stat").values())
 
 
-def own_tmpfs(rig, size):
+def own_tmpfs(rig, size, kind="tmpfs"):
     (folder := rig.directory / "tmpfs").mkdir()
-    script = f'mount -t tmpfs -o size={size} tmpfs "$0" && touch "$0/up" && exec sleep inf'
+    script = f'mount -t {kind} -o size={size} {kind} "$0" && touch "$0/up" && exec sleep inf'
     holder = rig.adopt(
         Process(["unshare", "--mount", "sh", "-c", script, folder], rig.directory / "tmpfs.log")
     )

@@ -2,17 +2,19 @@
 
 import contextlib
 import os
+import shutil
 import signal
 from pathlib import Path
 
 import pytest
-from fake_vmm import FakeVmm
+from fake_vmm import END, FakeVmm
+from known import known_issue, the_known_issue
 from relay import Relay, final_memory
 from rig import procfs, wait_until
 from rig.units import MiB
 from shims import preloading
 from staging import SMALL
-from support import is_stopped
+from support import is_stopped, need_hugetlb, own_tmpfs, spec
 from tenant import Tenant
 from wire import Stage
 
@@ -90,6 +92,27 @@ def test_a_cancel_frees_a_launched_vmm_that_attaches_as_it_comes(rig, a):
             b.resume()
             launcher.await_exit(pid)
             b.wait(id)
+
+
+@pytest.mark.heavy
+@known_issue("a VMM that no move wants any more leaves its file's huge pages reserved")
+def test_a_cancel_during_the_launch_frees_a_named_files_huge_pages(rig, a):
+    need_hugetlb(vm := rig.vm(spec("16MiB", "2MiB")))
+    b = rig.host("b", {"launcher.command": ["true"], "launcher.timeout": "1h"})
+    vm.boot(a)
+    id = a.migrate(vm.name, b).id
+    wait_until(lambda: list(b.directory.rglob("*.pending")), "the launch to be noted")
+    a.cancel(id)
+    assert b.wait(id).outcome == "cancelled"
+    with open((pages := own_tmpfs(rig, 16 * MiB, "hugetlbfs")) / vm.name, "w+b") as file:
+        file.truncate(16 * MiB)
+        vmm = FakeVmm(bytes(16 * MiB), vm.name, incoming=True, file=file)
+        vmm.source = a.name
+        assert vmm.attach(b)
+        wait_until(lambda: END in vmm.commands, "the VMM to be discarded")
+        assert b.stop() == 0
+    with the_known_issue():
+        assert shutil.disk_usage(pages).used == 0
 
 
 def begin_twice(launcher, vm, a, why):
