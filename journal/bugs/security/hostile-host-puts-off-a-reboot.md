@@ -16,4 +16,7 @@ The draft was dropped. A liar defeats it with one flag, and it would turn away h
 The hook does once the grant is posted, but the planner cannot know that a host has it, or that no domain has just got past it.
 And no such cure would keep a liar from holding a rollout up, since [one report of a loss has to pause it](../../../docs/threat-model.md).
 
+**Why no planner can cure it.** The hostile host need not lie. While the other is in service, it can send it a real VM without precopy, and then hold that VM's memory back.
+Both hosts' reports are then those of an honest postcopy on a slow or cut link, whose destination must not be rebooted. Whatever a planner does about false reports, only an operator can tell these two apart.
+
 **Test.** `test_a_host_cannot_put_off_anothers_reboot_by_a_move_that_never_comes` is expected to fail. Its control calls the sender dead.

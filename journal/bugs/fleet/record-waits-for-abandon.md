@@ -1,0 +1,13 @@
+# A move whose other host has forgotten it holds a drain until `abandon`
+
+**Open.** No fix is possible.
+
+Found by reading.
+
+**How it shows.** A destination whose source is gone, or has an empty disk, keeps its part of the move. So does a source whose destination has lost its disk and rebooted. That host is not drained, and a rollout names it as held up.
+
+**Why it stays.** A host that is gone looks like one that is cut off, and giving up would lose a VM that could still finish. One that has forgotten a move cannot say whether the VM has run there, so the copy here is either the only one or a stale one. No other host has that fact, and only an operator can weigh it.
+
+Such moves [no longer hold up other hosts' drains](drain-waits-for-a-link-that-never-frees.md).
+
+**Tests.** `test_a_destroyed_host_is_waited_for_until_an_operator_gives_the_vm_up` and [test_last_word.py](../../../tests/test_last_word.py) demand the wait, which is a promise.
