@@ -153,6 +153,16 @@ const Host* Cell::find_destination(const v1::Claim& claim) const {
   return nullptr;
 }
 
+void Cell::follow_qemus_move(v1::Claim& claim) {
+  const Host* from = find_host(claim.from());
+  const Host* to = find_destination(claim);
+  if (note_receiving_qemu(claim, from, to)) touch();
+  // Precopy may be over before the next regular report.
+  if (claim.to_qemu() == 0 && is_being_sent_by_qemu(claim, from) && to != nullptr && to->present &&
+      to->heard < from->heard)
+    hosts_.at(to->name).ask();
+}
+
 // Its source has just said that it cannot tell the end of QEMU's own migration. A QEMU that has
 // lost its stream may stay for good, so the wait is bounded.
 bool Cell::awaits_destinations_word(const v1::Claim& claim) const {
@@ -294,9 +304,7 @@ void Cell::tend_claims() {
   }
   for (v1::Claim& claim : *intent_.mutable_claims()) {
     if (note_identities(claim, find_host(claim.from()), find_host(claim.to()))) touch();
-    if (claim.vm().managed() &&
-        note_receiving_qemu(claim, find_host(claim.from()), find_destination(claim)))
-      touch();
+    if (claim.vm().managed()) follow_qemus_move(claim);
   }
   tend_the_dead();
   drop_claims([&](const v1::Claim& claim) {

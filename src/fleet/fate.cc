@@ -100,6 +100,16 @@ bool is_in_its_qemu(const v1::Claim& claim, const Host* to) {
 
 }  // namespace
 
+bool is_being_sent_by_qemu(const v1::Claim& claim, const Host* from) {
+  const Vm* sender = from != nullptr && from->present ? find_at(claim, from) : nullptr;
+  auto sends_it = [&](const v1::Migration& m) {
+    return is_it(claim, m, v1::ROLE_SOURCE) && m.mover() == v1::MOVER_QEMU &&
+           m.phase() == v1::PHASE_PRECOPY;
+  };
+  return sender != nullptr && sender->pid == claim.from_pid() &&
+         std::ranges::any_of(from->migrations, sends_it);
+}
+
 // A host has one domain of a name. So while the VM's own QEMU is sending to that host, the one that
 // waits there is its receiver. The command may try again, but only until all has been sent.
 bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
@@ -109,15 +119,8 @@ bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
     return true;
   }
   const uint32_t waiting = incoming_qemu(claim, to, false);
-  const Vm* sender = from != nullptr && from->present ? find_at(claim, from) : nullptr;
-  if (waiting == 0 || waiting == claim.to_qemu() || sender == nullptr ||
-      sender->pid != claim.from_pid())
+  if (waiting == 0 || waiting == claim.to_qemu() || !is_being_sent_by_qemu(claim, from))
     return false;
-  auto sends_it = [&](const v1::Migration& m) {
-    return is_it(claim, m, v1::ROLE_SOURCE) && m.mover() == v1::MOVER_QEMU &&
-           m.phase() == v1::PHASE_PRECOPY;
-  };
-  if (std::ranges::none_of(from->migrations, sends_it)) return false;
   claim.set_to_qemu(waiting);
   claim.set_to_boot(digest_of_boot(to->facts));
   return true;

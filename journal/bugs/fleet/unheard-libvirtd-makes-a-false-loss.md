@@ -14,6 +14,8 @@ For QEMU's own migration the planner asks the destination. Each host reports its
 The claim notes the one that waits there while the source's QEMU is in precopy. Only that process proves an arrival, so a namesake that is booted or restored does not.
 QEMU knows its destination by an address, so a host now also answers to the address from which it calls the planner.
 
+At first the tester's case still failed: its precopy fell between two regular reports. The source now reports such a move at once, and the planner then asks the destination.
+
 **What was weighed.** A host could report all its addresses, but a hostile one could then vouch for any move. To put off judging the source's `unknown` is unsafe: a rollout that starts meanwhile lists that ending as counted. So the ending is passed over, and the stored claim decides.
 
 **What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused, or if the address is neither in the destination's certificate nor the one that it calls from. So it is for an order of another emulator's domain while libvirtd is off. The source's own `status` says `unknown`, which is true.
