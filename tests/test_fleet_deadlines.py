@@ -58,7 +58,8 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
 
 
-def test_a_drain_passes_over_a_host_whose_link_never_frees(rig):
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_drain_passes_over_a_host_whose_link_never_frees(rig, comes_back):
     plane = ControlPlane(rig, [CELL], 1, {"big_vm": "16MiB"}, etcd_folder=rig.truths)
     where = (plane.addresses(CELL), "128MiB")
     a, b, c, _ = (Machine(rig, it, CELL, it, *where, ops_per_s=1) for it in "abcd")
@@ -74,6 +75,9 @@ def test_a_drain_passes_over_a_host_whose_link_never_frees(rig):
     wait_until(lambda: len(b.vmms.needed()) == 2, "both VMs to be in postcopy")
     a.host.kill(), a.host.kill_keepers(), a.vmms.end_all()
     wait_until(lambda: plane.hosts()["a"]["silent"], "the planner to miss it", every=0.2)
+    if comes_back:
+        a.reboot()
+        plane.await_hosts(4)
     assert [move.phase for move in b.host.migrations() if not move.outcome] == ["postcopy"] * 2
 
     plane.ask("uncordon", "d")

@@ -53,7 +53,7 @@ class Placer {
     // The VMs that are using its link.
     std::vector<std::string_view> moving;
     int big_moving = 0;
-    // Those of them that wait for a silent host, which may be for good.
+    // Those of them that stand still, which may be for good.
     int stuck = 0;
     int big_stuck = 0;
   };
