@@ -278,7 +278,8 @@ def test_guest_memory_appears_in_no_log_and_on_no_disk(rig, tls):
     assert a.stop() == b.stop() == 0
     assert "lane down" in b.log.read_text()
     files = [a.log, b.log, *a.directory.rglob("*"), *b.directory.rglob("*")]
-    written = b"".join(file.read_bytes() for file in files if file.is_file())
+    written = b"".join(file.read_bytes() for file in files if os.path.isfile(file))
+    written += b"".join(os.readlink(bytes(file)) for file in files if file.is_symlink())
     for form in (secret, secret.hex().encode(), secret.hex(" ").encode(), base64.b64encode(secret)):
         assert form not in written
 

@@ -787,6 +787,7 @@ def test_a_domain_that_has_run_on_at_the_source_is_not_handed_over_by_a_later_ag
     alpha.agent.kill()
     alpha.virsh("destroy", "db1")
     shutil.rmtree(alpha.agent.config["state_dir"])
+    shutil.rmtree(f"{alpha.agent.vmm_socket}.shown")  # It has the ending too.
     for host in (beta, alpha):
         host.agent.start()
     with pytest.raises(VirshError, match="has not handed it over"):
