@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 import test_qemu_fence_stops
+from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from test_fence import on_storage
@@ -35,12 +36,25 @@ def shut_down(vm):
     assert vm.process.wait() == 0
 
 
-def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, image):
+def stale_copy(rig, a, b, qemu, image):
+    """Returns it, and what the true VM has made of the image since."""
     write(stale := stopped(rig, a, qemu, *unlocked(image)), 1, "0 64k")
     write(stopped(rig, b, qemu, *unlocked(image)), 2, "64k 512k")
-    before = image.read_bytes()
+    return stale, image.read_bytes()
+
+
+def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, image):
+    stale, before = stale_copy(rig, a, b, qemu, image)
     shut_down(stale)
     assert image.read_bytes() == before
+
+
+@known_issue("a stale QEMU obeys commands that write its images")
+def test_nor_at_a_command(rig, a, b, image):
+    stale, before = stale_copy(rig, a, b, QEMU, image)
+    stale.human("drive_del virtio0")
+    with the_known_issue():
+        assert image.read_bytes() == before
 
 
 def test_a_fresh_one_does(rig, a, qemu, directory, image):
