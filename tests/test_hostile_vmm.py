@@ -277,7 +277,8 @@ def test_guest_memory_appears_in_no_log_and_on_no_disk(rig, tls):
 
     assert a.stop() == b.stop() == 0
     assert "lane down" in b.log.read_text()
-    files = [a.log, b.log, *a.directory.rglob("*"), *b.directory.rglob("*")]
+    found = [*os.walk(a.directory), *os.walk(b.directory)]
+    files = [a.log, b.log, *(Path(folder, name) for folder, _, names in found for name in names)]
     written = b"".join(file.read_bytes() for file in files if os.path.isfile(file))
     written += b"".join(os.readlink(bytes(file)) for file in files if file.is_symlink())
     for form in (secret, secret.hex().encode(), secret.hex(" ").encode(), base64.b64encode(secret)):

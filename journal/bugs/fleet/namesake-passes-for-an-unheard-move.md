@@ -1,6 +1,6 @@
 # A namesake's move passed for one whose id no planner had heard
 
-**Fixed,** unless the source's agent is of the last release. Cost: a migration's id has 44 random bits in place of 64. About one namesake in a million still passes.
+**Fixed.** A source's agent of the last release still has it. Cost: a migration's id has 44 random bits in place of 64. About one namesake in a million still passes.
 
 Found by an independent tester.
 
