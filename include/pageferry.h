@@ -83,10 +83,10 @@ typedef struct pageferry_dirty_log {
   void (*stop)(void* context);
 } pageferry_dirty_log;
 
-/* How a VMM slows its guest, which it is asked to do only if an operator has capped postcopy. Set
- * `lift` and one of the limits, or nothing. They are called like the callbacks above, one at a
- * time with them, and never while the VM is paused. A limit is called again about every 50 ms, and
- * replaces the one before. */
+/* How a VMM slows its guest, which it is asked to do only if an operator has capped postcopy, or
+ * its manager allows it. Set `lift` and one of the limits, or nothing. They are called like the
+ * callbacks above, one at a time with them, and never while the VM is paused. A limit is called
+ * again about every 50 ms, and replaces the one before. */
 typedef struct pageferry_throttle {
   /* The better way: keeps all vCPUs together from dirtying more than this, by holding back only
    * those that dirty most. A block counts when it enters the dirty log. */

@@ -91,7 +91,7 @@ groups:
         annotations:
           summary: A VM that left {{ $labels.instance }} was paused for over a second.
 
-      # One cut of both channels reconnects 14 lanes for each migration.
+      # One cut of both channels reconnects 16 lanes for each migration.
       - alert: PageferryLinkFlapping
         expr: increase(pageferry_reconnects_total{role="source"}[15m]) > 300
         labels: {severity: warning}

@@ -14,7 +14,7 @@ inline void add_cap_options(CLI::App& command, std::optional<v1::PostcopyCap>& c
   CLI::Option* limit = add_time(
       command, "--max-postcopy",
       [given](Duration time) { given().set_max_postcopy_s(to_seconds(time)); },
-      "Slow the guest's writers until postcopy would take no longer [no cap]");
+      "Slow the guest until postcopy would take no longer [no cap]");
   command
       .add_flag_callback(
           "--no-throttle", [given] { given().set_no_throttle(true); },

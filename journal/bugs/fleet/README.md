@@ -4,17 +4,10 @@
 
 | bug | state |
 | --- | --- |
-| [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | open |
-| [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | open |
-| [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | open |
-| [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | open |
-| [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | open |
-| [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | open |
-| [A namesake's move passes for one whose id no planner has heard](namesake-passes-for-an-unheard-move.md) | open |
-| [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | open |
-| [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | open |
-| [A user's suspend is laid on an order that has failed](suspend-was-laid-on-a-failed-order.md) | open |
-| [A safe domain "may have been lost" when libvirtd is not heard](unheard-libvirtd-makes-a-false-loss.md) | open |
+| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | open |
+| [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
+| [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
+| [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
 | [`rollout abort` hid the loss that had paused the rollout](abort-hides-a-loss.md) | fixed |
@@ -35,6 +28,8 @@
 | [A host that was called dead, and came back with its grant, was not counted as out](dead-host-back-with-a-grant.md) | fixed |
 | [One dead host stopped a whole rollout](dead-host-stops-a-rollout.md) | fixed |
 | [A rollout went on though a VM had gone with its source](dead-source-pauses-no-rollout.md) | fixed |
+| [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | fixed |
+| [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | fixed |
 | [`drain` exited with 0 on a report that was older than the command](drain-answers-from-an-old-report.md) | fixed |
 | [A drain called a VM lost that had been taken over](drain-keeps-a-loss-that-was-taken-back.md) | fixed |
 | [A drain that had lost a VM succeeded, and said nothing](drain-loses-a-vm-in-silence.md) | fixed |
@@ -46,9 +41,11 @@
 | [`drain` exited with 0, and the VMs were still there](drain-succeeds-with-vms-left.md) | fixed |
 | [A drain went back and forth between two destinations that failed](drain-tries-two-destinations-for-ever.md) | fixed |
 | [A drain waited for ever for a destination that had been called dead](drain-waited-for-a-dead-destination.md) | fixed |
+| [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | fixed |
 | [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
 | [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
 | [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
+| [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
 | [A copy from a planner with a fast clock undid a confirmed cordon](fast-clock-loses-a-cordon.md) | fixed |
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
@@ -66,10 +63,14 @@
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
 | [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
+| [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
+| [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | fixed |
 | [A source calls a VM lost that has arrived and moved on](moved-on-vm-called-lost.md) | fixed |
 | [Moves were counted twice if their host was cordoned while it was unheard](moves-counted-twice-after-a-cordon.md) | fixed |
 | [A move was not counted if it ended while its rollout was aborted](moves-of-an-aborted-rollout-were-not-counted.md) | fixed |
+| [A namesake's move passed for one whose id no planner had heard](namesake-passes-for-an-unheard-move.md) | fixed |
+| [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | fixed |
 | [An old disk brought back a grant that had been given back](old-disk-revives-a-grant.md) | fixed |
 | [An old intent erased a later grant from a host's disk](old-intent-erases-a-grant.md) | fixed |
 | [A drain called a VM lost that it had moved](old-loss-laid-on-a-later-drain.md) | fixed |
@@ -81,6 +82,7 @@
 | [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
 | [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |
 | [A cordoned host took VMs for as long as QEMU's own migration to it lasted](qemus-move-kept-a-door-open.md) | fixed |
+| [A domain that a draining host had turned away "may have been lost"](refused-domain-was-called-lost.md) | fixed |
 | [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |
 | [Replacing a planner's certificates could end its term](reload-cost-a-planner-its-lease.md) | fixed |
 | [A planner's restart hid a VM that had arrived stopped](restart-hid-a-stopped-arrival.md) | fixed |
@@ -97,6 +99,7 @@
 | [A newline in a planner's key file stopped a sound cell](seal-depended-on-line-ends.md) | fixed |
 | [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
 | [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |
+| [A user's suspend was laid on an order that had failed](suspend-was-laid-on-a-failed-order.md) | fixed |
 | [An `uncordon` that was not confirmed was acted on](unconfirmed-uncordon-acted-on.md) | fixed |
 | [`uncordon` did not end a drain that FleetLock had begun](uncordon-left-an-unplanned-drain.md) | fixed |
 | [A host that was drained while it was unheard did not count in its rack](unheard-host-has-no-rack.md) | fixed |
@@ -110,3 +113,4 @@
 | [A watch succeeded for a rollout that lacked a host which was not cordoned](watch-passed-a-host-that-had-asked-to-reboot.md) | fixed |
 | [A watched rollout exited with 0 when its cell stopped](watch-succeeds-when-its-cell-stops.md) | fixed |
 | [The kernel's write tracking was believed unless a VMM said otherwise](write-tracking-believed-unasked.md) | fixed |
+| [One wrong clock hid a lost VM from a drain or a rollout](wrong-clock-hid-a-loss.md) | fixed |

@@ -1,6 +1,6 @@
 # One wrong clock hid a lost VM from a drain or a rollout
 
-**Fixed,** for a host that the planner had heard when the drain or the rollout began. Cost: one more time for each host in the intent.
+**Fixed.** That holds for a host that the planner had heard when the drain or the rollout began. Cost: one more time for each host in the intent.
 
 Found by reading, and shown in a cell on virtual time.
 

@@ -4,12 +4,7 @@
 
 | bug | state |
 | --- | --- |
-| [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | open |
-| [A late order of postcopy reaches the domain's next move](late-order-reaches-the-next-move.md) | open |
-| [Preallocated memory on small pages arrives thin](preallocated-memory-arrives-thin.md) | open |
-| [A restart of the agent forgets an accepted `postcopy` of a domain](restart-forgets-an-order-of-postcopy.md) | open |
-| [`adopt --undo` leaves its diversion if QEMU was put back by hand](undo-leaves-our-diversion.md) | open |
-| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | partly fixed |
+| [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
@@ -17,8 +12,11 @@
 | [An abort that crossed the offer of a paused domain lost it](abort-crossed-the-offer.md) | fixed |
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
+| [The packaged move of a busy domain never ended](busy-domain-stayed-in-precopy.md) | fixed |
+| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | fixed |
 | [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
 | [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
+| [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | fixed |
 | [A domain that is no whole number of huge pages could not move](domain-of-an-odd-size-was-stranded.md) | fixed |
 | [A drain slowed libvirt's guests, and its deadline did nothing for them](drains-slowed-domains-and-ignored-deadlines.md) | fixed |
 | [The dry run of every domain said that it would not move](dry-run-of-a-domain.md) | fixed |
@@ -52,8 +50,11 @@
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
 | [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
+| [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | fixed |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
+| [A domain that came back from a dead destination stayed paused](refused-cont-was-forgotten.md) | fixed |
 | [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |
+| [A restart of the agent forgot an accepted `postcopy` of a domain](restart-forgets-an-order-of-postcopy.md) | fixed |
 | [A restart forgot that QEMU's own migration had moved a domain](restart-forgot-qemus-own-migration.md) | fixed |
 | [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
 | [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
@@ -62,3 +63,4 @@
 | [A suspend froze a domain without a dirty log for good](suspended-domain-never-switched-over.md) | fixed |
 | [A domain that was suspended in mid-move stood still after the move had failed](suspended-domain-stood-still-after-a-failure.md) | fixed |
 | [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |
+| [`adopt --undo` leaves its diversion if QEMU was put back by hand](undo-leaves-our-diversion.md) | fixed |

@@ -1,6 +1,6 @@
 # A boot that never runs damages a paused VM's images as it opens them
 
-**Fixed,** with a fence directory. Cost: such a VM cannot be booted beside a stopped copy until that VMM has ended. Its first stop opens the fence's file once more.
+**Fixed.** That holds with a fence directory. Cost: such a VM cannot be booted beside a stopped copy until that VMM has ended. Its first stop opens the fence's file once more.
 
 Found by an independent tester. A `virsh start` on a third host got in during a blackout, and its `cont` was refused. The moved domain's checkpoint was then inconsistent.
 

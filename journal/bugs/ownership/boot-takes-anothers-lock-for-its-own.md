@@ -1,6 +1,6 @@
 # A boot takes the running VMM's lock for its own
 
-**Fixed,** where the kernel tells whose a lock is. Cost: a boot that meets such a lock reads `/proc/self/fdinfo`. One more bit of each entry's number is taken.
+**Fixed.** That holds where the kernel tells whose a lock is. Cost: a boot that meets such a lock reads `/proc/self/fdinfo`. One more bit of each entry's number is taken.
 
 Found by an independent tester, in two forms. Beside a VMM that locks its whole image, `pageferry_attach()` of a second boot succeeded. And a QEMU with `locking=off` ran beside one that has QEMU's usual locks.
 

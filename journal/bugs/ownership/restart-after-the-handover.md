@@ -1,6 +1,6 @@
 # A supervisor restarts the source's VMM after the handover, and the VM runs twice
 
-**Fixed,** for a VM without a manager. Cost: one link in `/run` at each handover, made under the core's lock, and those of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
+**Fixed.** That holds for a VM without a manager. Cost: one link in `/run` at each handover, made under the core's lock, and those of [the one record of a departure](../../decisions/one-record-of-a-departure.md).
 
 Found by an independent tester. The source's VMM was killed in postcopy and started again. Both agents were up, both copies ran, and the watch exited with 0.
 QEMU's image locks did not help before the destination's resume: the fresh QEMU could write and shut down, and the old copy then ran on the changed disk.

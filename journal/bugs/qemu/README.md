@@ -4,12 +4,8 @@
 
 | bug | state |
 | --- | --- |
-| [A qcow2's external data file is not compared](data-file-is-not-compared.md) | open |
-| [The checksum that an e1000e fills in does not arrive](e1000e-checksums-not-logged.md) | open |
-| [A read error within QEMU's activation of a qcow2 costs the running VM](error-in-the-activation-drops-a-qcow2.md) | open |
-| [A base with the same data keeps a VM on its host](identical-base-is-refused.md) | open |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
-| [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | partly fixed |
+| [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
@@ -18,15 +14,18 @@
 | [`cache=unsafe` was not refused](cache-unsafe-not-refused.md) | fixed |
 | [After a slow handover, a `cont` that failed cost the domain](cont-failed-after-the-handover.md) | fixed |
 | [`cont` took the disks before the gate held it](cont-took-the-disks.md) | fixed |
+| [A qcow2's external data file was not compared](data-file-is-not-compared.md) | fixed |
 | [A debugger's `continue` ran the guest without its disks](debugger-ran-a-guest-without-disks.md) | fixed |
 | [A device that was plugged in during a move saved zeros, or was left behind](device-plugged-in-during-a-move.md) | fixed |
 | [The dirty log was believed for devices that do not mark it](dirty-log-believed-for-any-device.md) | fixed |
 | [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
 | [Two disks changed places in a move](disks-changed-places.md) | fixed |
 | [Disks without ids were compared with each other](disks-without-ids-were-mixed-up.md) | fixed |
+| [The checksum that an e1000e fills in did not arrive](e1000e-checksums-not-logged.md) | fixed |
 | [An export at a destination that was starting lost flushed writes](early-export-lost-writes.md) | fixed |
 | [A `stop` at a destination that was starting was undone](early-stop-was-undone.md) | fixed |
 | [A disk that the guest ejected in its last moment came back](ejected-disk-came-back.md) | fixed |
+| [A read error within QEMU's activation of a qcow2 cost the running VM](error-in-the-activation-drops-a-qcow2.md) | fixed |
 | [A move during a backup's export of a bitmap aborted the source](exported-bitmap-aborted-the-source.md) | fixed |
 | [A guest that kept its failover card held the move open](failover-card-held-the-move.md) | fixed |
 | [Writes to the flash just before the stop were erased](flash-writes-were-erased.md) | fixed |
@@ -38,6 +37,7 @@
 | [Deleting an internal snapshot in a switchover aborted QEMU](internal-snapshot-in-a-switchover.md) | fixed |
 | [On a crowded host, KVM's clock pages were not fetched ahead](kvms-clock-pages-were-not-asked-for.md) | fixed |
 | [On QEMU 7.2, a disk without MSI-X could still lose its last interrupt](late-io-thread-lost-an-interrupt.md) | fixed |
+| [A destination that never got the VM erased its firmware's variables](late-load-erased-variables.md) | fixed |
 | [A move aborted a QEMU that could start no more threads](limit-on-threads-aborted-qemu.md) | fixed |
 | [A VM moved onto a medium that it had given up](medium-changed-back.md) | fixed |
 | [A domain with shared memory in a plain file could not move at all](memory-in-a-plain-file-could-not-move.md) | fixed |
@@ -48,6 +48,7 @@
 | [Our own query crashed QEMU after a stream that was not dismissed](our-query-crashed-qemu-after-a-stream.md) | fixed |
 | [A VM moved without its disk's overlay](overlay-stayed-behind.md) | fixed |
 | [A paused guest's clock went back when it moved a second time](paused-guests-clock-went-back.md) | fixed |
+| [A VM that moved paused lost its firmware's variables](paused-vm-lost-its-flash.md) | fixed |
 | [A domain's memory is taken to be what it started with](plugged-memory-is-not-followed.md) | fixed |
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | fixed |
 | [`qom-set` swapped a disk behind the comparison of the disks](qom-set-swaps-a-disk-unnoticed.md) | fixed |
@@ -59,6 +60,7 @@
 | [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |
 | [The dirty log missed what a SATA controller writes](sata-answers-not-logged.md) | fixed |
 | [A stopped VM that lacked its disks was aborted by a save or a resize](save-aborted-a-vm-without-its-disks.md) | fixed |
+| [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | fixed |
 | [A second QEMU wrote into a running VM's memory before it was refused](second-qemu-wrote-a-memory-file.md) | fixed |
 | [Settings that could not be put back at once never were](settings-never-put-back.md) | fixed |
 | [A smartcard made the stopped source write guest memory](smartcard-wrote-memory-after-the-save.md) | fixed |
@@ -70,3 +72,4 @@
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
 | [A destination that had waited through offline work served an old base or size](waiting-destination-served-an-old-base.md) | fixed |
 | [A cut in postcopy fired the guest's watchdog](watchdog-fired-in-a-cut.md) | fixed |
+| [A `yank` cut the adapter's monitor, and left the VM stopped](yank-cut-the-adapters-monitor.md) | fixed |

@@ -4,8 +4,7 @@
 
 | bug | state |
 | --- | --- |
-| [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | open |
-| [A throttle's `lift` is called while the VM is paused](throttle-is-lifted-in-the-pause.md) | open |
+| [A cancel during the launch leaves a named file's huge pages reserved](cancelled-launch-keeps-huge-pages.md) | open |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
@@ -15,6 +14,7 @@
 | [An agent that was short of processes did not stop on SIGTERM](agent-short-of-processes-did-not-stop.md) | fixed |
 | [A user that could not be looked up stopped the agent for good](agent-stopped-for-good.md) | fixed |
 | [A restarted agent waited for dead VMMs, and would not stop](agent-waited-for-dead-vmms.md) | fixed |
+| [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | fixed |
 | [`check` said "ready" where no domain could attach](check-did-not-try-qemu.md) | fixed |
 | [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
@@ -26,12 +26,15 @@
 | [A cancel during the launch left a VMM behind](launched-vmm-left-behind.md) | fixed |
 | [A launched VMM was shut out once its launcher had exited](launched-vmm-shut-out.md) | fixed |
 | [A VMM could make the agent wait in `close`](lingering-sockets.md) | fixed |
+| [`load` was called after `pageferry_detach()` had returned](load-after-a-detach.md) | fixed |
 | [Very long lines crashed `adopt` and `--check-config`](long-lines-crashed-adopt.md) | fixed |
 | [A VM was sent to a host that was shutting down, and died with it](move-begins-during-a-shutdown.md) | fixed |
 | [A name server that did not answer kept an agent from stopping](name-server-held-a-restart-up.md) | fixed |
 | [`pageferry migrate` named a host to which the domain had not gone](order-named-the-wrong-host.md) | fixed |
+| [Orders that came together passed the limit of 32 moves](orders-together-passed-the-limit.md) | fixed |
 | [A manager was told REFUSED, and the same order then began](refused-order-began.md) | fixed |
 | [An `uncordon` whose answer was lost ended another operator's later cordon](retried-order-obeyed-twice.md) | fixed |
+| [A move just after a cancel launched a second QEMU beside the first](second-launch-beside-the-first.md) | fixed |
 | [A second order said that a domain runs on at the source, while it ran elsewhere](second-order-after-unknown.md) | fixed |
 | [Two agents could share a `state_dir`](shared-state-dir.md) | fixed |
 | [A shutdown does not find a socket whose key is quoted](shutdown-calls-the-wrong-socket.md) | fixed |
@@ -42,6 +45,7 @@
 | [Configurations, certificates and etcd as sites have them got the wrong complaint, or none](site-setups-named-the-wrong-fault.md) | fixed |
 | [After five cancels, a host turned the VM away](start-limit-of-incoming-vms.md) | fixed |
 | [Under strict overcommit, a file that shrank killed the agent](strict-overcommit.md) | fixed |
+| [A throttle's `lift` was called while the VM was paused](throttle-is-lifted-in-the-pause.md) | fixed |
 | [`adopt --undo` left libvirtd unable to start](undo-broke-qemu-conf.md) | fixed |
 | [`adopt --undo` shut out a domain that started meanwhile](undo-shut-a-starting-domain-out.md) | fixed |
 | [The guard against other ledgers passed when the agent did not answer](upgrade-guard-failed-open.md) | fixed |

@@ -6,8 +6,8 @@
 | --- | --- |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
-| [Two VMs that just fit a tmpfs cannot arrive together](room-counted-twice-as-pages-arrive.md) | open |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
+| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
@@ -42,6 +42,7 @@
 | [A restart lifted an operator's cap on a managed move](restart-lifted-an-operators-cap.md) | fixed |
 | [After a restart of the source's agent, `retry` took a poorer CPU](retry-compared-no-machines.md) | fixed |
 | [A VM was handed to a tmpfs that had no room for it](room-counted-for-each-region.md) | fixed |
+| [Two VMs that just fit a tmpfs cannot arrive together](room-counted-twice-as-pages-arrive.md) | fixed |
 | [`--postcopy-after-precopy` could wait for ever](second-pass-not-told.md) | fixed |
 | [A cut that was shorter than `migration.peer_timeout` failed a move](short-cut-failed-a-move.md) | fixed |
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
