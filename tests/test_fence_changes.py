@@ -99,7 +99,7 @@ def put_on_top(vm, base, top):
 
 @pytest.mark.parametrize("boot", ["before", "after"])
 def test_a_stopped_guests_snapshot_hides_no_boot(rig, a, image, boot):
-    vm, top = stopped(rig, a, QEMU, *unlocked(image)), rig.directory / "top.qcow2"
+    vm, top = stopped(rig, a, QEMU, *unlocked(image, "raw")), rig.directory / "top.qcow2"
     if boot == "before":
         boot_and_shut_down(rig, QEMU, unlocked(image))
     put_on_top(vm, image, top)
@@ -190,7 +190,7 @@ def test_cont_does_not_wait_for_storage_that_the_vm_has_left(rig, a, image):
 
 
 def test_a_refusal_outlasts_a_pivot_until_the_mark_is_removed(rig, a, image):
-    vm = stopped(rig, a, QEMU, *unlocked(image))
+    vm = stopped(rig, a, QEMU, *unlocked(image, "raw"))  # With tables it could not even pivot.
     boot_and_shut_down(rig, QEMU, unlocked(image))
     assert_is_stale(vm)
     pivot(vm, rig.directory / "new.qcow2")

@@ -7,6 +7,7 @@ import test_qemu_fence_stops
 from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
+from rig import RigError
 from test_fence import on_storage
 from test_fence_changes import assert_boot_is_refused, drive
 from test_fence_waiting_boots import unlocked
@@ -49,16 +50,28 @@ def test_a_stale_copy_does_not_close_them(rig, a, b, qemu, image):
     assert image.read_bytes() == before
 
 
-@known_issue("a stale QEMU obeys commands that write its images")
-def test_nor_at_a_command(rig, a, b, image):
+def test_nor_write_them_at_a_command(rig, a, b, qemu, image):
+    stale, before = stale_copy(rig, a, b, qemu, image)
+    with pytest.raises(RigError, match="this copy is stale"):
+        stale.monitor.execute("blockdev-snapshot-internal-sync", {"device": "virtio0", "name": "s"})
+    for command in "savevm", "drive_del virtio0":
+        assert "this copy is stale" in stale.human(command)
+    assert image.read_bytes() == before
+
+
+@known_issue("a stale QEMU obeys block_resize")
+def test_nor_at_a_resize(rig, a, b, image):
     stale, before = stale_copy(rig, a, b, QEMU, image)
-    stale.human("drive_del virtio0")
+    stale.human("block_resize virtio0 2M")
     with the_known_issue():
         assert image.read_bytes() == before
 
 
 def test_a_fresh_one_does(rig, a, qemu, directory, image):
-    shut_down(stopped(rig, a, qemu, *unlocked(image)))
+    vm = stopped(rig, a, qemu, *unlocked(image))
+    for command in "block_resize virtio0 2M", "savevm s", "delvm s":
+        assert vm.human(command) == ""
+    shut_down(vm)
     assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
 
 

@@ -34,6 +34,8 @@ bool has_seen_a_resize();
 Result<> call_before_copies(void (*call)());
 // The same once `device_add` or a disk's snapshot has returned, whether or not it has failed.
 Result<> call_after_plugs(void (*call)());
+// The commands that write or close an image fail from now on if `admit` does.
+void ask_before_writes(Result<> (*admit)());
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

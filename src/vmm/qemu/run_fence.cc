@@ -18,6 +18,8 @@ using Kind = fence::MarkFile::Kind;
 constexpr Duration kBetweenLooks = 100ms;
 constexpr int kRunStatePaused = 4;
 
+RunFence* installed = nullptr;  // QEMU gives a command no context.
+
 // Each host has its own copy of a firmware's variables.
 bool is_disk_to_mark(const Json& drive) {
   return drive.contains("qdev") && !drive.value("qdev", "").starts_with("/machine/system.flash") &&
@@ -78,6 +80,8 @@ Result<> RunFence::take_for_opening_disks() {
 
 void RunFence::handle_machine_built() {
   streams_.install();
+  installed = this;
+  ask_before_writes([] { return catching([] { return installed->admit_write(); }); });
   shutdown_.notify = [](Notifier* notifier, void*) {
     MemoryPatience patience;
     static_cast<RunFence*>(notifier->context)->handle_shutdown();
@@ -101,12 +105,19 @@ Result<> RunFence::note_tables() {
 }
 
 // As it closes an image that it holds, QEMU stores bitmaps and frees clusters by its own tables.
-void RunFence::handle_shutdown() {
-  if (runs_()) return;
+Result<> RunFence::check_tables() {
+  if (!link_.check() || runs_()) return {};
   const Result<Files> disks = list_disks();
-  if (!disks || !disks->have_tables || block_layer::has_inactive()) return;
+  if (!disks || !disks->have_tables || block_layer::has_inactive()) return {};
   use_disks(disks);
-  if (const Result<> is_fresh = check_may_close(); !is_fresh) {
+  return check_may_close();
+}
+
+// Another's lock is no reason: the destination of a block migration gets such commands.
+Result<> RunFence::admit_write() { return check_tables() ? Result<>() : check_not_stale(); }
+
+void RunFence::handle_shutdown() {
+  if (const Result<> is_fresh = check_tables(); !is_fresh) {
     say({"QEMU exits without closing its disks, since ", is_fresh.error().message});
     ::_exit(EXIT_SUCCESS);
   }

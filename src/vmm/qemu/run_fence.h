@@ -37,6 +37,8 @@ class RunFence final : public fence::Fence {
   // QEMU calls these with its big lock.
   void handle_machine_built();
   void handle_shutdown();
+  Result<> check_tables();
+  Result<> admit_write();
   Result<> note_tables();
   Result<> admit_cont();
   Result<> admit_stream();
