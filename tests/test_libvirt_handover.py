@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import uuid
@@ -16,6 +17,7 @@ from libvirt import EMULATOR, Cloud, LoadedDomain, Move, VirshError
 from libvirt.vcpu_log import VcpuLog
 from rig import RigError, procfs, wait_until
 from rig.process import Process
+from shims import library
 from test_libvirt import CRAWL, FLAT_OUT, booted, held_at_the_offer, moved, switched_over
 
 cloud, hosts = test_libvirt.cloud, test_libvirt.hosts
@@ -114,27 +116,46 @@ def test_a_domain_is_ordinary_again_after_the_destinations_libvirtd_died_at_the_
     domain.audit()
 
 
+def booted_with_a_hold(rig, cloud, hold):
+    """The thread of its QEMU's migration waits for whoever listens at `hold`."""
+    domain = LoadedDomain(cloud)
+    shim = {"LD_PRELOAD": library(rig, "hold_qemus_migration.c"), "HOLD_QEMUS_MIGRATION": hold}
+    variables = "".join(f"<qemu:env name='{key}' value='{it}'/>" for key, it in shim.items())
+    text, end = domain.template.read_text(), "</qemu:commandline>"
+    domain.template = rig.directory / "domain.xml"
+    domain.template.write_text(text.replace(end, variables + end))
+    domain.boot(cloud.members[0])
+    return domain
+
+
+@contextlib.contextmanager
+def switched_to_postcopy_but_not_saved(host, hold):
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(hold))
+        hold.chmod(0o777)
+        listener.listen()
+        listener.settimeout(120)
+        host.virsh("migrate-postcopy", "db1")
+        while (stop := listener.accept()[0]) and not told(host, "migrate-continue"):
+            stop.close()
+    with stop:
+        yield
+
+
 def test_a_domain_is_ordinary_again_after_the_sources_libvirtd_hung_at_the_offer(rig):
     cloud = Cloud(rig, keepalive_s=2)
     alpha, beta = cloud.hosts("alpha", "beta")
-    domain = booted(cloud)
+    domain = booted_with_a_hold(rig, cloud, hold := cloud.storage / "hold")
     move = Move(domain, alpha, beta, "--postcopy", *CRAWL)
     move.await_progress()
 
     # The destination's load holds the offer up, and libvirtd stops just before the save ends.
     alpha.virsh("migrate-setspeed", "db1", 20, "--postcopy")
-    with callbacks_held(beta.qemu("db1")):
-        alpha.virsh("migrate-postcopy", "db1")
+    with callbacks_held(beta.qemu("db1")), switched_to_postcopy_but_not_saved(alpha, hold):
         wait_until(lambda: '"status":"device"' in move.dialogue(alpha), "QEMU to save the devices")
         alpha.signal_libvirtd(signal.SIGSTOP)
         time.sleep(0.1)
-        if is_late := '"status":"completed"' in move.dialogue(alpha):
-            alpha.signal_libvirtd(signal.SIGCONT)
-    if is_late:  # virsh may have gone on to the destination, so the domain has to arrive.
-        move.succeed()
-        beta.virsh("suspend db1; resume db1")
-        domain.audit()
-        pytest.xfail("libvirtd heard of the save before it was stopped")
+    assert '"status":"completed"' not in move.dialogue(alpha)
     wait_until(lambda: 'postcopy-active"' in move.dialogue(beta), "the offer")
     time.sleep(0.5)
 
