@@ -161,7 +161,8 @@ READER += struct.pack("<4HQ", 16, 1, 0x8000, 0, 1)
 def test_a_request_that_fails_as_the_vm_stops_is_carried_out_or_the_vm_stays(
     rig, a, b, qemu, devices, moves
 ):
-    """The throttle holds the read back until QEMU drains the disk."""
+    """The throttle lets QEMU and the BIOS each read the boot sector. It holds the next read back
+    for over 500 s, or until QEMU drains the disk."""
     (disk := rig.directory / "disk").write_bytes(READER.ljust(510) + b"\x55\xaa" + bytes(4 * MiB))
     errors = rig.directory / "errors"
     errors.write_text('[inject-error]\nevent = "write_aio"\n')
@@ -173,12 +174,11 @@ def test_a_request_that_fails_as_the_vm_stops_is_carried_out_or_the_vm_stays(
     there = [*options, "-drive", drive] if moves else options[:2]
     arriving = Counting(rig, b, qemu, *there, incoming=True)
     errors.write_text('[inject-error]\nevent = "read_aio"\nerrno = "5"\nsector = "1"\n')
-    vm = Counting(rig, a, qemu, *options, "-drive", drive + ",throttling.bps-total=100")
+    throttle = ",throttling.bps-total=1,throttling.bps-total-max=513"
+    vm = Counting(rig, a, qemu, *options, "-drive", drive + throttle)
     wait_until(lambda: not moves or vm.read(0x7DFE, 2) == b"\x55\xaa", "the boot sector")
     time.sleep(0.3)
     outcome = move_vm(a, b)
-    if outcome == "failed" and "status is io-error" in vm.log.read_text():
-        pytest.xfail("the read failed before the pause")
     assert outcome == ("completed" if moves else "failed")
     if moves:
         arriving.await_counting()
