@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from boots import assert_no_boot
 from relay import nothing
 from rig import RigError, wait_until
 from staging import SMALL, Staged
@@ -78,3 +79,14 @@ def test_no_boot_of_a_vm_whose_name_a_stranger_has_claimed(rig, b):
     assert a.stop() == 0
     a.start()
     assert_no_second_copy(rig, vm, a, on_b)
+
+
+def test_a_vm_that_is_lost_on_its_way_back_still_counts_as_away(rig, a, b):
+    """Its source could take it back. The link stands for the VM's earlier move from b."""
+    with Staged(rig, a, b) as move:
+        went = f"0 {a.endpoint.address}:{a.endpoint.urgent_port} a\nask 0123456789abcdef"
+        os.symlink(went, f"{b.vmm_socket}.left/{move.vm.name}")
+        move.reach("postcopy").cut_off()
+        kill(move.arriving, b)
+        assert b.wait(move.id).outcome == "lost"
+        assert_no_boot(rig, move, b, "would run twice")

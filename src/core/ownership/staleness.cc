@@ -115,11 +115,6 @@ bool has_taken_vm_in(const Record& move) {
          (move.stage == Stage::kHandedOver || move.stage == Stage::kCompleted);
 }
 
-bool has_brought_vm_here(const Record& move) {
-  bool was_lost_here = move.stage == Stage::kLost && move.handed_over != kNever;
-  return move.role == Role::kDestination && (move.stage == Stage::kCompleted || was_lost_here);
-}
-
 bool has_kept_vm_here(const Record& move) {
   bool was_lost_here = move.stage == Stage::kLost && !move.may_have_told_of_pause();
   return move.role == Role::kSource && (stays_at_source(move.stage) || was_lost_here);

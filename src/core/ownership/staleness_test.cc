@@ -42,15 +42,6 @@ TEST(Staleness, OnlyAnEndingThatLeavesNoDoubtRemovesTheRecordOfADeparture) {
   EXPECT_FALSE(has_kept_vm_here({.stage = Stage::kLost, .paused = once}));
   EXPECT_FALSE(has_kept_vm_here({.stage = Stage::kCopying}));
   EXPECT_FALSE(has_kept_vm_here(attempt_at(Stage::kFailed)));
-
-  auto handed_over = [&](Stage stage) {
-    return Record{.role = kDestination, .stage = stage, .handed_over = once};
-  };
-  EXPECT_TRUE(has_brought_vm_here(handed_over(Stage::kCompleted)));
-  EXPECT_TRUE(has_brought_vm_here(handed_over(Stage::kLost)));
-  EXPECT_FALSE(has_brought_vm_here(handed_over(Stage::kHandedOver)));
-  EXPECT_FALSE(has_brought_vm_here(handed_over(Stage::kFailed)));
-  EXPECT_FALSE(has_brought_vm_here({.role = kDestination, .stage = Stage::kLost}));
 }
 
 TEST(Staleness, ADestinationHasTheVmFromTheHandoverUnlessItIsLost) {
