@@ -45,6 +45,18 @@ def test_a_host_takes_vms_only_from_its_sources(rig, a):
     move(rig.vm(SMALL), a, b)
 
 
+def test_a_host_that_names_no_sources_lets_nobody_fill_a_waiting_vmm(rig, a):
+    b = rig.host("b", start=False)
+    del b.config["migration.sources"]
+    b.start()
+    vm = rig.vm(SMALL)
+    vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b)
+    refused = a.wait(vm.name)
+    assert refused.outcome == "failed" and "migration.sources" in refused.reason
+    assert b.vms()[vm.name].state == "waiting"
+
+
 def test_the_log_names_whoever_gave_an_order(rig):
     a = rig.host("a", {"local.api_users": [NOBODY]})
     a.directory.chmod(0o755)

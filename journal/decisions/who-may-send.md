@@ -40,4 +40,5 @@ gRPC's `crl_directory` turns on that same check, so our gRPC clients look in our
 The launcher is the command that starts a VMM for an arriving VM. A list of hosts in its script would not have been
 enough: its systemd unit cannot be told the source, so a refused host could still fill a VMM that was started for
 another. So the agent has the list, `migration.sources`, and refuses before anything begins. The package sets it to
-none. If the setting is absent, every host may send, so that an upgrade does not cut a running fleet apart.
+none. At first every host could send if the setting was absent, so that an upgrade would not cut a running fleet apart.
+[Now none can](safe-defaults.md).

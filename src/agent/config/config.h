@@ -78,7 +78,7 @@ struct Config {
 
   struct Migration {
     // The hosts that may send VMs here, as patterns of fnmatch(3).
-    std::vector<std::string> sources = {"*"};
+    std::vector<std::string> sources;
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 40ms;
     Duration long_first_pass = 1s;
