@@ -99,6 +99,7 @@ class LibvirtHost:
     def _write_files(self, addresses):
         for folder in ("dev", "etc/libvirt/pki", "etc/pageferry"):
             (self.folder / folder).mkdir(parents=True)
+        self.cleartext_for_unsupported.touch()
         keepalive = f"keepalive_interval = {self._cloud.keepalive_s}"
         files = {
             "passwd": f"root:x:0:0::/root:/bin/sh\nlibvirt-qemu:x:{QEMU_UID}:{QEMU_UID}::/:\n",
@@ -150,6 +151,11 @@ class LibvirtHost:
         self.start_libvirtd()
         self.agent.launch = functools.partial(_Inside, self._init)
         self.agent.start()
+
+    @property
+    def cleartext_for_unsupported(self):
+        """The lab's hosts have this file, so that private memory and --parallel need no TLS."""
+        return self.folder / "etc/pageferry/allow-cleartext-unsupported"
 
     def allow_cleartext_fallback(self):
         (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()

@@ -17,7 +17,8 @@ namespace pageferry::libvirt {
 // until it has done the first, and then "cancelled" or "failed" may follow even "completed".
 class Departure final : public Job {
  public:
-  // Fails only if the domain's definition or the move's flags call for QEMU's own migration.
+  // Fails only if the domain's definition or the move's flags call for QEMU's own migration, and
+  // that is allowed in the clear.
   // `command` is libvirt's `migrate`, and `destination` is empty if that names none that we know.
   static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
                                                   Logbook& logbook, const Json& command,
@@ -83,6 +84,7 @@ class Departure final : public Job {
   bool owes_cont_ = false;  // It has been answered, and waits for the end of libvirt's job.
 
   std::optional<std::string> obstacle_;
+  bool is_supported_ = true;  // Its definition and flags.
   bool has_sent_memory_ = false;
 
   std::optional<Progress> progress_;

@@ -18,6 +18,10 @@ namespace pageferry::libvirt {
 // clear. Create it only while a fleet is partly converted, on a network that is trusted. See
 // journal/decisions/libvirt-proxy.md.
 inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
+// The same, but only for a definition or a flag that pageferry does not support, in which nobody on
+// the network has a say. See journal/decisions/safe-defaults.md.
+inline constexpr const char* kUnsupportedPermissionFile =
+    "/etc/pageferry/allow-cleartext-unsupported";
 
 // A copy of a pageferry_progress.
 struct Progress {
@@ -59,6 +63,8 @@ class Domain {
   virtual Result<> check_definition() = 0;
   // Whether the file kPermissionFile exists.
   virtual bool may_fall_back_in_the_clear() = 0;
+  // The same for kUnsupportedPermissionFile.
+  virtual bool may_send_unsupported_in_the_clear() = 0;
   // Fails if pageferry cannot move the VM as it is now. Otherwise, discards and snapshots are held
   // off until finish(), and the agent may pause the VM. Returns a number for the migration.
   virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;

@@ -59,6 +59,9 @@ class Proxy final : private Domain {
   std::string resolve(const std::string& address) override { return first_address_of(address); }
   Result<> check_definition() override { return vm_.check_definition(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
+  bool may_send_unsupported_in_the_clear() override {
+    return ::access(kUnsupportedPermissionFile, F_OK) == 0;
+  }
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
     return vm_.prepare_to_leave(may_use_postcopy);
   }

@@ -127,6 +127,7 @@ class TestDomain : private Domain {
   std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
   Result<> check_definition() override { return definition; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
+  bool may_send_unsupported_in_the_clear() override { return true; }
   Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
