@@ -8,6 +8,8 @@ Found by reading, and shown by an independent tester. A host of the CA kept offe
 
 **Fix.** Another thread builds the migration, one at a time. Meanwhile the lanes of migrations that are under way join, and questions about them are answered. New offers, dry runs and any call about the one that is being built are put off.
 
+**A mistake on the way.** At first an offer that was put off still had only its 5 s to greet, and was dropped unanswered behind two dozen huge ones. `test_one_peer_cannot_take_all_the_room_for_migrations` showed that on crowded cores.
+
 **Not chosen.** A thread for each offer would let a peer take a core with each, and the counts of room would have to include what is being built.
 
 **What a flood still does.** It delays other hosts' new moves, as before. Only a host in `migration.sources` can do that.

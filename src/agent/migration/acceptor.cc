@@ -48,6 +48,10 @@ void Acceptor::run() {
       if ((event++)->revents == 0 && !caller.hello) return late;
       if (attend(caller)) return true;
       // The time for which we keep a caller waiting is not held against it.
+      if (caller.hello && helpers_.size() > 0) {
+        caller.deadline = now() + kGreetingTime;
+        return false;
+      }
       caller.deadline += now() - polled;
       return late;
     });
