@@ -42,7 +42,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (110), [libvirt](bugs/libvirt/README.md) (60), [ownership](bugs/ownership/README.md) (129), [qemu](bugs/qemu/README.md) (69), [reporting](bugs/reporting/README.md) (61), [security](bugs/security/README.md) (28), [service](bugs/service/README.md) (46), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (47).
+All bugs, by area: [fleet](bugs/fleet/README.md) (110), [libvirt](bugs/libvirt/README.md) (60), [ownership](bugs/ownership/README.md) (130), [qemu](bugs/qemu/README.md) (69), [reporting](bugs/reporting/README.md) (61), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (46), [tests](bugs/tests/README.md) (20), [transfer](bugs/transfer/README.md) (47).
 <!-- to here -->
 
 ## The rest

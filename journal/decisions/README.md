@@ -43,6 +43,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
 - [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
 - [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended.
+- [one-record-of-a-departure](one-record-of-a-departure.md): a host boots a VM that it has sent away only on a fact or an operator's word.
 - [pure-ownership](pure-ownership.md): who may run a VM is decided by pure functions on evidence, which the simulator runs.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
@@ -88,6 +89,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
+- [safe-defaults](safe-defaults.md): which defaults trusted the network or another host, and why each changed or stays.
 - [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures.
 - [one-queue](one-queue.md): every check of CI is a job in one queue, and where its minutes go.
 

@@ -72,6 +72,7 @@
 | [The ending of a later attempt than the disk's was open again after the agent's restart](later-attempts-ending-opens-again.md) | fixed |
 | [One passing ENOLCK costs a running VMM its lock for good](lock-service-that-was-away.md) | fixed |
 | [A VMM's detach was lost behind its own orders](lost-detach.md) | fixed |
+| [A VM that is lost on its way back erases where it went](lost-return-erases-a-departure.md) | fixed |
 | [The mark on an image is never flushed](mark-is-not-flushed.md) | fixed |
 | [The mark overwrites a file that has the VM's name](mark-overwrites-a-file.md) | fixed |
 | [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |

@@ -14,6 +14,7 @@
 | [A VMM keeps a shutdown from cancelling another VM's move](borrowed-id-holds-a-shutdown.md) | fixed |
 | [A capability that libvirt adds by itself sent memory in the clear](cleartext-by-capability.md) | fixed |
 | [A QEMU that lacked one symbol sent memory in the clear](cleartext-by-missing-symbol.md) | fixed |
+| [A domain that pageferry does not support moved in the clear unasked](cleartext-for-what-is-unsupported.md) | fixed |
 | [One QEMU's command line makes the planner hang up on its host](command-line-silences-a-host.md) | fixed |
 | [One stranger held the thread that accepts lanes](empty-tls-records.md) | fixed |
 | [The first revocation revoked nothing](first-revocation.md) | fixed |
@@ -24,6 +25,7 @@
 | [Any local user could keep all VMMs from the agent](local-user-kept-vmms-out.md) | fixed |
 | [Long texts in facts break `list`, the shutdown and the record of attempts](long-texts-in-facts.md) | fixed |
 | [Malformed facts, repeated, block the agent's API](malformed-facts-block-the-api.md) | fixed |
+| [A host that named no sources took VMs from any host](no-sources-meant-any-host.md) | fixed |
 | [One VMM could attach any number of times](one-vmm-attached-many-times.md) | fixed |
 | [A QEMU whose domain has an odd name speaks for any UUID](qemu-speaks-for-any-uuid.md) | fixed |
 | [A caller who was refused erased where a VM went](refused-caller-erases-a-departure.md) | fixed |
