@@ -15,3 +15,24 @@ The figures are each run's median blackout in ms, as the destination tells it, a
 So [stopping the guest before QEMU's save](../decisions/stop-before-the-save.md) costs about 5 ms under TCG, and the fence's flush about 0.4 ms.
 
 **Not measured.** The marks and images were on a local disk. On network storage each write, flush and look at an image is a round trip. Nor was a domain under libvirt timed, or each cure alone. No cure touches the path of a fault.
+
+## After more cures, on 57bca516
+The same method, with a virtio card. Since 0f3a64f0 the fence writes once more before the pause, the saved state is kept before it is marked, and [the hold for others' faults](../bugs/transfer/several-sources-on-a-slowed-link.md) has changed.
+
+| VM | 17adea34 | worst | 57bca516 | worst |
+| --- | --- | --- | --- | --- |
+| QEMU, 4 vCPUs under TCG | 14.9, 17.7, 17.0 | 24.9 | 21.3, 20.3, 22.0 | 29.3 |
+| The same with a qcow2 | 19.3, 20.1, 19.1 | 27.4 | 23.1, 24.6, 26.1 | 28.7 |
+| QEMU, 64 vCPUs under KVM, with a qcow2 | 61.4, 65.4, 60.3 | 70.5 | 63.5, 67.7, 73.3 | 81.4 |
+| The stand-in guest, without a fence | 2.0, 2.0, 2.2 | 6.9 | 2.0, 2.3, 2.3 | 6.4 |
+| The same with the fence's directory | 3.1, 3.7, 2.9 | 5.2 | 3.9, 4.3, 4.5 | 6.6 |
+| The same with a mark on an image | 2.1, 2.1, 2.1 | 4.3 | 2.6, 2.6, 3.1 | 6.7 |
+
+So all cures together cost QEMU about 5 ms under TCG and 2 to 13 ms under KVM, a directory about 1 ms, and an image 0.5 to 1 ms.
+
+| the faults' p99 in ms | 17adea34 | 57bca516 |
+| --- | --- | --- |
+| `busy-2m` | 3.2, 3.7, 3.2 | 3.5 (void), 3.3, 4.2 |
+| `packet-three-sources`, its worst VM | 5.5, 4.1, 7.7 (void) | 7.4 (void), 4.2, 4.9 |
+
+Steal or a late emulator voided those three, and the rest show no difference beyond their noise. Neither scenario has a slowed link. Domains, UEFI and network storage were again not timed.
