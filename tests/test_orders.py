@@ -98,7 +98,6 @@ def test_no_vm_is_said_to_stay_that_has_left_unrecorded(rig, a, b, reboots):
     arriving = vm.expect(b)
     a.migrate(vm.name, b)
     assert_moved(vm, a, b, leaving, arriving)
-    wait_until(lambda: a.log.read_text().count("migration ended") == 2, "the second ending")
     a.kill()
     if reboots:
         shutil.rmtree(f"{a.vmm_socket}.shown")
@@ -109,6 +108,7 @@ def test_no_vm_is_said_to_stay_that_has_left_unrecorded(rig, a, b, reboots):
         assert "no longer on this host" in refused.stderr
         assert watched.returncode == 15 and "EARLIER move" in watched.stdout
     else:
+        assert "has already ended" in refused.stderr
         assert watched.returncode == 0 and f"Moved {vm.name} to b" in watched.stdout
 
 
