@@ -83,3 +83,4 @@ def test_a_drain_passes_over_a_host_whose_link_never_frees(rig, comes_back):
     plane.ask("uncordon", "d")
     plane.ask("drain", "c", "--detach", "--deadline", "1ms")
     wait_until(lambda: not c.vmms.needed(), "its VMs to leave", every=0.1)
+    assert [b.host.status(vm).phase for vm in ("a0", "a1")] == ["postcopy"] * 2

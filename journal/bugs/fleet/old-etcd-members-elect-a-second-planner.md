@@ -9,6 +9,7 @@ A planner that starts then is elected by them, beside the one in office, and nei
 
 **Fix.** Each planner [asks every member](../../../src/fleet/planner/split_watch.h) for its cluster. While two answer, it does not stand for election, and says which members differ. One that is in its roll call leaves office.
 One that was in office before stays, and keeps to its own cluster. If both clusters name a planner for 12 s, as after a partition, each planner that sees that leaves.
+So two can still be in office for that long, if the restored member has answered none of the questions until the end of the roll call.
 
 **What was weighed.** The cluster's id in the intent does not help, since the old cluster has an old intent with its own id. To leave office at any sight of a second cluster would stop a sound cell, and so would the sight of a second lease: the old members return with the one that they had.
 
