@@ -168,6 +168,8 @@ def test_and_after_its_agent_has_restarted(rig, a, b):
     with pytest.raises(RigError, match="has moved to b and runs there"):
         rig.vm(SMALL, name=vm.name).boot(a)
     kill(there, b)
+    with pytest.raises(RigError, match="a boot has been refused here since"):
+        rig.vm(SMALL, name=vm.name).boot(a)
     a.forget_departure(vm.name)
     assert_runs_on(rig.vm(SMALL, name=vm.name).boot(a))
 

@@ -248,6 +248,14 @@ def test_nor_after_a_reboot_with_an_empty_disk(rig, a, b):
     assert_is_no_second_copy(rig, trip, a)
 
 
+@known_issue("two VMs of one name share a record")
+def test_nor_once_a_namesake_has_come_and_gone(rig, a, b):
+    trip = Trip(rig, a, b)
+    (namesake := rig.vm(SMALL, name=trip.vm.name)).boot(c := rig.host("c"))
+    end(moved(namesake, c, a))
+    assert_is_no_second_copy(rig, trip, a)
+
+
 def test_a_vm_that_has_lost_its_fence_leaves_as_one_without(rig, monkeypatch):
     fence = share_a_fence(rig, monkeypatch)
     trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
