@@ -637,9 +637,12 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
         second.process.signal(signal.SIGCONT)
         # The noted ending of the later attempt has a phase too, so the list alone does not tell.
         wait_until(lambda: b.log.read_text().count('"VMM attached"') > attached, "its admission")
-        wait_until(
-            lambda: b.vms() and any(one.phase for one in b.migrations()), "the VMM to attach"
-        )
+        if noted == "whole":
+            assert second.ending() == "discarded"
+        else:
+            wait_until(
+                lambda: b.vms() and any(one.phase for one in b.migrations()), "the VMM to attach"
+            )
         refusal = b.cli("take-over", move.id, "--source-is-powered-off")
         assert ("has already ended" if noted == "whole" else "may be stale") in refusal.stderr
 
