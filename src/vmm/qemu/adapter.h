@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <future>
 #include <mutex>
@@ -32,9 +33,9 @@ struct Adapter {
   Machine machine;
   RunFence& fence;
   Manager* manager = nullptr;
-  bool arriving = false;
-  Synchronized<pageferry_vm*> vm;  // For QEMU's own threads. Null unless it is attached.
-  std::mutex starting;             // A move may begin before the VM's first `cont` has returned.
+  std::atomic<bool> arriving = false;  // QEMU's main thread reads it at a shutdown.
+  Synchronized<pageferry_vm*> vm;      // For QEMU's own threads. Null unless it is attached.
+  std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
   std::string description;
   std::string why_no_fence;
