@@ -81,6 +81,7 @@ class Departure final : public Job {
   bool deserted_ = false;     // libvirt has ended its job, and so will not end QEMU.
   bool has_reconnected_ = false;
   bool was_suspended_ = false;
+  bool was_refused_cont_ = false;
   bool owes_cont_ = false;  // It has been answered, and waits for the end of libvirt's job.
 
   std::optional<std::string> obstacle_;

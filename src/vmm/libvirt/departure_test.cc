@@ -67,6 +67,16 @@ TEST_F(Leaving, LibvirtHearsOfTheSecondPassHoweverShortItWas) {
   EXPECT_THAT(passes, ElementsAre(1, 2, 4, 8));
 }
 
+TEST_F(Leaving, ADomainThatComesBackAfterLibvirtsContWasRefusedIsRun) {
+  run_to_offer();
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER);
+  resume_and_end_job();
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_FAILING);
+  agent_says(PAGEFERRY_PHASE_STAYED);
+  EXPECT_THAT(to_qemu, testing::Contains(testing::EndsWith("cont")));
+}
+
 TEST_F(Leaving, TheDisksAreNotTakenWhileTheOfferStands) {
   run_to_offer();
   command("blockdev-set-active");
@@ -607,16 +617,6 @@ TEST_F(Leaving, AContThatWaitedForLibvirtsJobIsDroppedIfTheDestinationWasFirst) 
   agent_says(PAGEFERRY_PHASE_HANDED_OVER);
   agent_says(PAGEFERRY_PHASE_COMPLETED);
   EXPECT_THAT(to_qemu, ElementsAre("quit"));
-}
-
-TEST_F(Leaving, LibvirtsContRunsAWholeVmThatComesBackAfterTheHandover) {
-  run_to_offer();
-  agent_says(PAGEFERRY_PHASE_HANDED_OVER);
-  command("cont");
-  agent_says(PAGEFERRY_PHASE_FAILING);
-  EXPECT_THAT(to_qemu, IsEmpty());
-  agent_says(PAGEFERRY_PHASE_STAYED);
-  EXPECT_THAT(to_qemu, ElementsAre("cont"));
 }
 
 TEST_F(Leaving, IfTheDestinationWasFirstTheResumeFailsAndThisCopyExitsOnceItIsNotNeeded) {
