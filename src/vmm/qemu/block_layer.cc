@@ -63,6 +63,7 @@ struct Functions {
   void (*activate_all)(QemuError**) = link("bdrv_activate_all");
 
   BlockBackend* (*next_backend)(BlockBackend*) = link("blk_all_next");
+  int (*activate)(BlockDriverState*, QemuError**) = link("bdrv_activate");
   BdrvChild* (*root)(BlockBackend*) = link("blk_root");
   void* (*device)(BlockBackend*) = link("blk_get_attached_dev");
   char* (*device_name)(BlockBackend*) = link("blk_get_attached_dev_id");
@@ -425,6 +426,13 @@ Result<> activate() {
   }
   for (BlockDriverState* node : all(qemu().next_node)) PF_TRY(use_bitmaps(node));
   return {};
+}
+
+bool activate_one(void* backend) {
+  BdrvChild* root = qemu().root(static_cast<BlockBackend*>(backend));
+  if (root == nullptr) return false;
+  if (is_inactive(root->node)) qemu().activate(root->node, nullptr);
+  return !is_inactive(root->node);
 }
 
 }  // namespace pageferry::qemu::block_layer

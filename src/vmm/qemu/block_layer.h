@@ -60,5 +60,7 @@ Result<> check_can_activate();
 
 // Takes the disks for writing. It may be repeated, also after a failure.
 Result<> activate();
+// Takes the image of one BlockBackend, if that has not. Returns whether it has been taken.
+bool activate_one(void* backend);
 
 }  // namespace pageferry::qemu::block_layer

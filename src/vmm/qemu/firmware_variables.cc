@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <system_error>
 
+#include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -45,20 +46,30 @@ Result<> FirmwareVariables::expect_load() {
     if (stand_in < 0) return fail_errno("making a file for the firmware's variables");
     file.set_aside = Fd(std::exchange(*file.descriptor, stand_in));
   }
-  is_due_ = true;
+  due_flashes_ = flashes_;
   return {};
 }
 
 void FirmwareVariables::store() {
-  if (!std::exchange(is_due_, false)) return;
   auto log = [](const Result<>& stored) {
     if (!stored) say(stored.error().message);
   };
-  for (Object* flash : flashes_) log(store_flash(flash));
+  std::erase_if(due_flashes_, [&](Object* flash) {
+    if (!take_drive(flash)) return false;
+    log(store_flash(flash));
+    return true;
+  });
   for (File& file : files_) {
+    if (!file.set_aside) continue;
     Fd stand_in(std::exchange(*file.descriptor, file.set_aside.release()));
     log(copy_over(stand_in, *file.descriptor));
   }
+}
+
+// QEMU stops at the first disk that it cannot take, which may come before this one.
+bool FirmwareVariables::take_drive(Object* flash) const {
+  void* drive = drive_of_(flash);
+  return drive == nullptr || block_layer::activate_one(drive);
 }
 
 Result<> FirmwareVariables::store_flash(Object* flash) const {

@@ -10,7 +10,7 @@ namespace pageferry::qemu {
 // A firmware's variables travel with the devices' state, and have to reach the destination's file.
 // QEMU writes a flash too late, only once the VM runs. It writes the file of a `uefi-vars` device
 // too soon, as it loads a VM that may yet stay at its source. This has both written when the disks
-// are taken. Each method needs a BigLock.
+// are taken, even if another cannot be. Each method needs a BigLock.
 class FirmwareVariables {
  public:
   explicit FirmwareVariables(const Devices& devices) : devices_(devices) {}
@@ -33,6 +33,7 @@ class FirmwareVariables {
     void* field;
   };
 
+  bool take_drive(Object* flash) const;
   Result<> store_flash(Object* flash) const;
 
   Linker link_;
@@ -52,7 +53,7 @@ class FirmwareVariables {
   const Devices& devices_;
   std::vector<Object*> flashes_;  // Neither kind can be unplugged.
   std::vector<File> files_;
-  bool is_due_ = false;
+  std::vector<Object*> due_flashes_;
 };
 
 }  // namespace pageferry::qemu

@@ -97,9 +97,9 @@ Result<> RunState::settle_locked() {
     set_(number_of("finish-migrate"));  // QEMU allows no direct step.
     set_(number_of("paused"));
   }
-  PF_TRY(block_layer::activate());
+  Result<> taken = block_layer::activate();
   on_disks_();
-  return {};
+  return taken;
 }
 
 }  // namespace pageferry::qemu

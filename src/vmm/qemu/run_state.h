@@ -12,7 +12,7 @@ namespace pageferry::qemu {
 // can fail takes QEMU's big lock.
 class RunState {
  public:
-  // `on_disks` is called with the big lock, whenever the disks have been taken.
+  // `on_disks` is called with the big lock, after each try to take the disks.
   RunState(const Exports& qemu, std::function<void()> on_disks)
       : qemu_(qemu), on_disks_(std::move(on_disks)) {}
 
