@@ -1,6 +1,7 @@
 """Disks that are hard to compare."""
 
 import os
+import random
 import shutil
 
 import pytest
@@ -66,6 +67,16 @@ def test_but_not_onto_one_that_is_nearly_the_same(rig, a, b, change, why):
         other = other.replace(base)
     Counting(rig, b, QEMU, *on_base(top, other), incoming=True)
     assert_stays(a, b, leaving, why)
+
+
+def test_nor_onto_another_build_of_a_compressed_base(rig, a, b):
+    master, base, other = large_base(rig), rig.directory / "one", rig.directory / "other"
+    run(*REMAKES["compressed"], master, base)
+    (noise := rig.directory / "noise").write_bytes(random.Random(1).randbytes(1 << 16))
+    run("qemu-io", "-c", f"write -s {noise} 1048640k 64k", master)  # Between the samples.
+    run(*REMAKES["compressed"], master, other)
+    leaving, _ = pair(rig, a, b, QEMU, drive(top := overlay(rig, base)), on_base(top, other))
+    assert_stays(a, b, leaving, NO_COPY)
 
 
 @pytest.mark.parametrize("of", ["the base", "the disk"])

@@ -17,7 +17,8 @@ void disk_fields(auto& disk, auto io) {
 
 void image_fields(auto& image, auto io) {
   io(std::quoted(image.name), std::quoted(image.backing_name), image.is_writable, image.is_replaced,
-     image.inode, image.file_bytes, image.modified_ns, image.digest, image.data_digest);
+     image.inode, image.file_bytes, image.modified_ns, image.digest, image.data_digest,
+     image.is_compressed);
 }
 
 std::string chain_of(const DiskTraits& disk) {
@@ -37,7 +38,10 @@ bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0 || there.inode == 0) return true;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
-  if (here.data_digest != 0 && there.data_digest != 0) return here.data_digest == there.data_digest;
+  // The length of a compressed image shows nearly any edit, which samples do not.
+  if (here.data_digest != 0 && there.data_digest != 0 &&
+      !(here.is_compressed && there.is_compressed))
+    return here.data_digest == there.data_digest;
   return here.file_bytes == there.file_bytes &&
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
 }

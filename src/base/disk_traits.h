@@ -22,6 +22,7 @@ struct ImageTraits {
   int64_t modified_ns = 0;
   uint64_t digest = 0;       // Of samples of its bytes. It is also 0 if they have not been read.
   uint64_t data_digest = 0;  // The same of what a guest reads from a read-only qcow2.
+  bool is_compressed = false;
 
   bool operator==(const ImageTraits&) const = default;
 };

@@ -10,7 +10,9 @@ It came with [the comparison of disks](../../decisions/comparing-disks.md), whos
 
 **Fix.** Both parts read the files [without QEMU](../../../src/vmm/qemu/image_digest.cc), and so without its big lock.
 - A source can open both the old file and the new. If all of their data is the same, it tells of the new one. Should that take longer than `migration.pause_timeout`, this move can fail, and the next finds the answer.
-- Two hosts' qcow2s are compared by the whole list of the clusters that they have, and by 32 to 63 of those. That takes the place of the file's length and samples, and is no weaker.
+- Two hosts' qcow2s are compared by the whole list of the clusters that they have, and by 32 to 63 of those. That takes the place of the file's length and samples, unless both are compressed.
+
+**Wrong guess.** We first took that for no weaker in any case. A tester moved a VM onto another build of a compressed base, whose length would have told. A compressed base and a plain one that have the same clusters, and differ only between the samples, still pass for the same.
 
 **Not chosen.** A whole hash at both ends. Neither knows beforehand that the other's file differs, so every move would read every base twice. A destination that is launched for the move could rarely finish.
 

@@ -8,7 +8,6 @@
 #include <array>
 
 #include "base/units.h"
-#include "vmm/qemu/image_digest.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -47,7 +46,7 @@ void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
 
   auto has_same_data = [&] {
     auto digest_of = [&](const Fd& file, const struct stat& status, Coverage coverage) {
-      uint64_t digest = image.is_qcow2 ? digest_of_qcow2(file, coverage) : 0;
+      uint64_t digest = image.is_qcow2 ? digest_of_qcow2(file, coverage).value : 0;
       return digest != 0 ? digest : digest_of_file(file, status.st_size, coverage);
     };
     return std::ranges::all_of(
@@ -89,7 +88,8 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
       digests_.with([&](auto& known) { known[traits.name] = digests; });
     }
     traits.digest = digests.of_file;
-    traits.data_digest = digests.of_data;
+    traits.data_digest = digests.of_data.value;
+    traits.is_compressed = digests.of_data.is_compressed;
   }
   return !is_removed && !traits.is_replaced;
 }

@@ -11,6 +11,7 @@
 #include "base/traits.h"
 #include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/exports.h"
+#include "vmm/qemu/image_digest.h"
 
 namespace pageferry::qemu {
 
@@ -37,7 +38,7 @@ class DiskSurvey {
   struct Digests {
     Version version;
     uint64_t of_file = 0;
-    uint64_t of_data = 0;
+    DataDigest of_data;
   };
 
   // If a read-only image's name has come to stand for another file with the very same data, that

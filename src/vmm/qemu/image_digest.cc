@@ -76,8 +76,9 @@ class Qcow2 {
   }
 
   uint64_t disk_bytes() const { return disk_bytes_; }
+  static bool is_compressed(uint64_t entry) { return (entry & kCompressed) != 0; }
   static bool has_data(uint64_t entry) {
-    return (entry & kCompressed) != 0 || ((entry & kOffset) != 0 && (entry & kZeros) == 0);
+    return is_compressed(entry) || ((entry & kOffset) != 0 && (entry & kZeros) == 0);
   }
 
   // Calls `visit(place on the disk, entry)` for each cluster that a guest would read from this
@@ -101,7 +102,7 @@ class Qcow2 {
 
   // Empty if it cannot be read.
   Bytes read_cluster(uint64_t entry) {
-    if ((entry & kCompressed) == 0) return data_.read(entry & kOffset, cluster_bytes());
+    if (!is_compressed(entry)) return data_.read(entry & kOffset, cluster_bytes());
     uint64_t offsets = uint64_t{1} << (70 - cluster_bits_);
     Bytes packed = data_.read(entry % offsets, (entry % kCompressed / offsets + 1) * 512);
     unpacked_.resize(cluster_bytes());
@@ -151,9 +152,10 @@ uint64_t digest_of_file(const Fd& file, uint64_t bytes, Coverage coverage) {
 }
 
 // Samples are spread evenly over the clusters that have data, and are at least as many as a file's.
-uint64_t digest_of_qcow2(const Fd& file, Coverage coverage) {
+DataDigest digest_of_qcow2(const Fd& file, Coverage coverage) {
   Qcow2 image(file);
-  if (!image.read_header()) return 0;
+  if (!image.read_header()) return {};
+  bool is_compressed = false;
   uint64_t digest = image.disk_bytes(), count = 0, stride = 1;
   auto add_data = [&](uint64_t entry) {
     Bytes data = image.read_cluster(entry);
@@ -162,6 +164,7 @@ uint64_t digest_of_qcow2(const Fd& file, Coverage coverage) {
   };
   std::vector<uint64_t> samples;
   bool is_read = image.for_each_cluster([&](uint64_t place, uint64_t entry) {
+    is_compressed |= Qcow2::is_compressed(entry);
     place |= Qcow2::has_data(entry) ? 1 : 0;
     digest = XXH64(&place, sizeof place, digest);
     if (!Qcow2::has_data(entry)) return true;
@@ -173,7 +176,7 @@ uint64_t digest_of_qcow2(const Fd& file, Coverage coverage) {
     stride *= 2;
     return true;
   });
-  return is_read && std::ranges::all_of(samples, add_data) ? digest : 0;
+  return {is_read && std::ranges::all_of(samples, add_data) ? digest : 0, is_compressed};
 }
 
 }  // namespace pageferry::qemu
