@@ -3,6 +3,8 @@
 import os
 import signal
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 import test_libvirt
@@ -69,7 +71,7 @@ def test_a_domain_that_stays_is_not_defined_at_the_destination(request, version)
     move.domain.audit()
 
 
-def offered_with_an_image_that_libvirt_labels(cloud, has_hook=False):
+def offered_with_an_image_that_libvirt_labels(cloud, has_hook=False, is_volume=False):
     """libvirt 11 can be told that a folder is shared."""
     alpha, beta = hosts = (hooked if has_hook else Cloud.hosts)(cloud, "alpha", "beta")
     for host in hosts:
@@ -81,6 +83,13 @@ def offered_with_an_image_that_libvirt_labels(cloud, has_hook=False):
     subprocess.run(["qemu-img", "create", "-qf", "qcow2", image, "1M"], check=True)
     image.chmod(0o644)
     disk = f"<disk><driver type='qcow2'/><source file='{image}'/><target dev='vdb'/></disk>"
+    if is_volume:
+        image = image.rename(Path(tempfile.mkdtemp(dir=cloud.storage), image.name))
+        image.parent.chmod(0o755)
+        for host in hosts:
+            host.virsh("pool-create-as", "shared", "dir", "--target", image.parent)
+        source = f"<source pool='shared' volume='{image.name}'/>"
+        disk = f"<disk type='volume'><driver type='qcow2'/>{source}<target dev='vdb'/></disk>"
     domain = booted(cloud, memory="small", vcpus=1, devices=disk)
     return held_at_the_offer(domain, alpha, beta), alpha, beta, image
 
@@ -106,8 +115,10 @@ def test_a_domain_that_cannot_have_its_image_is_not_said_to_run(newer_cloud, has
     move.domain.audit()
 
 
-def test_a_domain_gets_its_image_though_the_sources_qemu_dies_after_the_save(newer_cloud):
-    move, alpha, beta, _ = offered_with_an_image_that_libvirt_labels(newer_cloud, has_hook=True)
+@pytest.mark.parametrize("is_volume", [False, True], ids=["a file", "a pool's volume"])
+def test_a_domain_gets_its_image_though_the_sources_qemu_dies_after_the_save(request, is_volume):
+    cloud = request.getfixturevalue("cloud" if is_volume else "newer_cloud")  # That has no pools.
+    move, alpha, beta, _ = offered_with_an_image_that_libvirt_labels(cloud, True, is_volume)
     await_virsh(beta)
     alpha.kill_qemu("db1")
     await_clean_up(alpha)

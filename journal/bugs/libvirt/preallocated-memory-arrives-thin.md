@@ -1,6 +1,6 @@
 # Preallocated memory on small pages arrived thin
 
-**Fixed.** Cost: a thread of the destination's QEMU allocates the holes after the move.
+**Partly fixed.** It is still thin from the handover until just after the move. Cost: a thread of the destination's QEMU allocates the holes after the move.
 
 Found by an independent tester. A domain with `<allocation mode='immediate'/>` had 256 MiB allocated at the source, and 16 after the move. After QEMU's own migration it has all 256. The guest can later meet the OOM killer on memory that it was promised.
 

@@ -15,6 +15,6 @@ The success was told because under libvirt the adapter's resume did nothing, and
 
 **Second fix.** Code in QEMU cannot change a file's owner, but [the hook](../../../packaging/libvirt/hook) can. If the domain's log says that it was saved and has not stayed, the hook notes the images' owners as the domain stops, and puts them back once libvirt has done.
 
-**What is left.** The moment between those two, in which a write over NFS may fail. No hook runs in libvirt's place, and nothing that QEMU can say makes a libvirtd without a job end it as migrated. Volumes of a pool, and a shared file of firmware variables, are not put back.
+**What is left.** The moment between those two, in which a write over NFS may fail. No hook runs in libvirt's place, and nothing that QEMU can say makes a libvirtd without a job end it as migrated. A pool's volume and the firmware's variables are found only in the logged command line, so not once that has been rotated away.
 
 **Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run` and the three after it, of which the last is expected to fail.
