@@ -1,7 +1,6 @@
 """A migration that is slow to begin holds up no other."""
 
 import pytest
-from fleets import happens
 from rig import wait_until
 from staging import SMALL, Staged
 from test_library_contract import host_that_holds
@@ -20,8 +19,9 @@ def test_cut_lanes_come_back_while_another_migration_is_built(rig, a):
         c.migrate(other.name, b)
         wait_until(hold.read_text, "the offer to be taken up")
         move.go_on()
-        have_come_back = happens(lambda: move.relay.lanes() or a.status(move.id).outcome, 4)
-        hold.unlink()
+        try:
+            wait_until(lambda: move.relay.lanes() or a.status(move.id).outcome, "the lanes")
+        finally:
+            hold.unlink()
         move.assert_moves()
-        assert have_come_back
         assert c.wait(other.name).outcome == "completed"
