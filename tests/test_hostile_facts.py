@@ -29,7 +29,7 @@ ITS_UUID = str(uuid.UUID(int=777))
 VMM = """
 import fcntl, os, socket, sys, types
 from fake_vmm import FakeVmm
-user, pid_file, vms = int(sys.argv[1]), sys.argv[2], sys.argv[3:]
+user, pid_file, vms = int(sys.argv[1]), sys.argv[2], sys.argv[5:]
 vmms = [FakeVmm(bytes(4096), vm) for vm in vms]
 if pid_file:
     fcntl.lockf(held := open(pid_file, "w"), fcntl.LOCK_EX)
@@ -69,13 +69,13 @@ class Teller:
 
 
 @contextlib.contextmanager
-def vmm(host, user, domain=None, vms=()):
+def vmm(host, user, domain=None, vms=(), says_uuid=ITS_UUID):
     """It poses as the QEMU of `domain`, or is the VMM of `vms`, or stands for no VM at all."""
     pid_file = ""
     if domain:
         pid_file = host.config["libvirt.run_dir"] / f"{domain}.pid"
         pid_file.with_suffix(".xml").touch()
-    command = [sys.executable, "-c", VMM, str(user), pid_file, *vms]
+    command = [sys.executable, "-c", VMM, str(user), pid_file, "-uuid", says_uuid, *vms]
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     with subprocess.Popen(command, cwd=host.directory, **pipes) as process:
         try:
@@ -162,19 +162,18 @@ def test_an_owner_of_many_names_cannot_push_them_out_either(a):
         assert a.status("db").outcome == "failed"
 
 
-def test_a_qemu_is_heard_under_its_uuid_once_libvirtd_has_told_that(a, libvirt):
-    away = libvirt.socket.rename(libvirt.socket.with_name("away"))
-    with vmm(a, HONEST, ODD_NAME) as qemu:
-
-        def is_heard(id):
-            qemu.tell(ITS_UUID, [id], text=f"try {id}")
-            return f"try {id}" in a.cli("status", ITS_UUID).stdout
-
-        assert not is_heard(1)
-        away.rename(libvirt.socket)
-        wait_until(lambda: is_heard(1), "its next call to be heard")
-        libvirt.socket.rename(away)
-        assert is_heard(2)
+@pytest.mark.parametrize("is_libvirtd_away", [False, True])
+def test_a_qemu_is_heard_under_its_own_uuid_alone(rig, a, libvirt, is_libvirtd_away):
+    victim, absent = str(uuid.UUID(int=1)), str(uuid.UUID(int=2))
+    libvirt.define("your domain", str(uuid.UUID(int=3)))
+    if is_libvirtd_away:
+        libvirt.socket.unlink()
+    rig.vm(SMALL, name=victim).boot(a)
+    with vmm(a, HONEST, ODD_NAME) as qemu, vmm(a, LIAR, "your domain", says_uuid=victim) as liar:
+        qemu.tell(ITS_UUID, [1])
+        liar.tell(victim, [2]), liar.tell(absent, [3]), liar.tell(ITS_UUID, [4])
+        listed = a.cli("list").stdout
+    assert [id for id in (1, 2, 3, 4) if f"{id:016x}" in listed] == [1], listed
 
 
 def tell_long_texts(host):
@@ -210,9 +209,18 @@ def test_a_borrowed_id_does_not_keep_a_shutdown_from_cancelling(rig, a, b):
     move = begin_precopy(rig, a, b, "other")
     with vmm(a, LIAR, "mine") as liar:
         liar.tell("mine", [int(move, 16)], POSTCOPY)
-        assert a.status("mine").phase == "postcopy"
+        assert a.status(move).vm == "other" and a.cli("list").stdout.count(move) == 1
         outcome = outcome_after_a_shutdown(rig, a, move)
     assert outcome == "cancelled"
+
+
+def test_an_attempt_keeps_the_id_that_its_qemu_told_and_no_other_can_borrow_it(a):
+    """An agent of the last release knows it by that id too."""
+    with vmm(a, HONEST, "db") as honest, vmm(a, LIAR, "mine") as liar:
+        honest.tell("db", [7])
+        liar.tell("mine", [7, 8])
+        assert [a.status(f"{id:016x}").vm for id in (7, 8)] == ["db", "mine"]
+        assert a.cli("list").stdout.count(f"{7:016x}") == 1
 
 
 @pytest.mark.usefixtures("grpc_over_tls")

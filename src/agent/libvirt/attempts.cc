@@ -1,11 +1,8 @@
 #include "agent/libvirt/attempts.h"
 
 #include <google/protobuf/util/message_differencer.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 
 #include "agent/host/state_file.h"
 #include "agent/observing/status.h"
@@ -59,18 +56,6 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   return printable(std::move(migration));
 }
 
-// A QEMU chooses `told`, and may read the ids of other VMs' moves. It cannot make this one of
-// those.
-uint64_t id_for(const std::string& vm, uint64_t told) {
-  const std::string input = fmt::format("{} {}", vm, told);
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
-  PF_CHECK(SHA256(reinterpret_cast<const uint8_t*>(input.data()), input.size(), digest.data()) !=
-           nullptr);
-  uint64_t id = 0;
-  std::memcpy(&id, digest.data(), sizeof id);
-  return id;
-}
-
 void make_room(Migrations& all, const std::string& vm) {
   if (std::cmp_greater_equal(std::ranges::count(all, vm, &v1::Migration::vm),
                              Attempts::kMostOfOneVm))
@@ -92,24 +77,14 @@ Attempts::~Attempts() {
 }
 
 void Attempts::note(const vmm::Facts& facts, uint64_t memory_bytes) {
-  Migrations own;
-  all_.with([&](const Migrations& all) {
-    std::ranges::copy_if(all, std::back_inserter(own),
-                         [&](const v1::Migration& one) { return one.vm() == facts.vm; });
-  });
   std::vector<std::string> ids;
   for (vmm::Attempt attempt : facts.attempts) {
-    auto is_it = [&](const v1::Migration& one) {
-      return one.id() == to_string(MigrationId{attempt.id});
-    };
-    // The agent of the last release has stored it under the id that was told.
-    if (std::ranges::none_of(own, is_it)) attempt.id = id_for(facts.vm, attempt.id);
     // Only at the end of a postcopy does QEMU hear from the destination.
-    auto is_confirmed = [&](const v1::Migration& one) {
-      return is_it(one) &&
+    auto is_confirmed = [&, id = to_string(MigrationId{attempt.id})](const v1::Migration& one) {
+      return one.id() == id && one.vm() == facts.vm &&
              (one.phase() == v1::PHASE_POSTCOPY || one.outcome() == v1::OUTCOME_COMPLETED);
     };
-    if (attempt.stage == vmm::Attempt::Stage::kMoved && std::ranges::none_of(own, is_confirmed))
+    if (attempt.stage == vmm::Attempt::Stage::kMoved && std::ranges::none_of(all(), is_confirmed))
       attempt.stage = vmm::Attempt::Stage::kSent;
     v1::Migration migration = describe(attempt);
     migration.set_vm(facts.vm);

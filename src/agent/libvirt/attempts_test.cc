@@ -53,19 +53,5 @@ TEST(Attempts, OfOneDomainDoNotPushOthersOut) {
   EXPECT_EQ(attempts.all().front().vm(), "quiet");
 }
 
-TEST(Attempts, HaveIdsThatNoQemuChoosesUnlessTheLastReleaseHasStoredThem) {
-  ScratchDir dir;
-  Attempts attempts(dir / "kept.attempts");
-  v1::Migration stored;
-  stored.set_id("0000000000000007");
-  stored.set_vm("db");
-  attempts.note(stored);
-  for (const char* vm : {"db", "web", "mail", "web"}) attempts.note(told(vm, 7, Stage::kFailed), 0);
-  const std::vector<v1::Migration> all = attempts.all();
-  ASSERT_EQ(all.size(), 3U);
-  EXPECT_EQ(all[0].outcome(), v1::OUTCOME_FAILED);
-  EXPECT_EQ((std::set{all[0].id(), all[1].id(), all[2].id()}).size(), 3U);
-}
-
 }  // namespace
 }  // namespace pageferry

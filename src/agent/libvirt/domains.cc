@@ -223,16 +223,19 @@ Result<std::optional<Domains::Qemu>> Domains::qemu_of(const std::string& vm, pid
   return std::nullopt;
 }
 
-Result<std::map<pid_t, std::string>> Domains::vms_by_qemu() {
-  std::map<pid_t, std::string> vms;
+Result<std::map<pid_t, Domains::Name>> Domains::vms_by_qemu() {
+  std::map<pid_t, Name> vms;
   Uuids before = uuids_.load(), found;
   for (const std::string& name : PF_TRY(names())) {
     pid_t qemu = writer_of(run_dir_ / (name + ".pid")).value_or(0);
     if (qemu == 0) continue;
-    vms[qemu] = name;
+    vms[qemu] = {name, true};
     if (validate_vm_name(name)) continue;
-    const std::string& known = before[{name, qemu}];
-    vms[qemu] = found[{name, qemu}] = known.empty() ? told_uuid(name).value_or("") : known;
+    Name uuid = before[{name, qemu}];
+    if (auto told = uuid.is_certain ? std::nullopt : told_uuid(name)) uuid = {*told, true};
+    if (uuid.vm.empty()) uuid.vm = describe(name, known_.load()).vm.name();
+    if (!is_uuid(uuid.vm)) uuid.vm.clear();
+    vms[qemu] = found[{name, qemu}] = uuid;
   }
   uuids_.store(std::move(found));
   return vms;

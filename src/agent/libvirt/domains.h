@@ -46,9 +46,13 @@ class Domains {
   // The QEMU of a domain whose name is no name for a VM means that domain by any UUID.
   Result<std::optional<Qemu>> qemu_of(const std::string& vm, pid_t process) const;
 
-  // The VM that each living QEMU stands for, on the word of the kernel and of libvirtd alone. It is
-  // empty for a domain that goes by its UUID, until libvirtd has told that. It waits only a moment.
-  Result<std::map<pid_t, std::string>> vms_by_qemu();
+  struct Name {
+    std::string vm;           // Empty if there is none.
+    bool is_certain = false;  // Otherwise it is the UUID that its command line had at first sight.
+  };
+  // The VM that each living QEMU stands for. The kernel says who is a domain's QEMU, and libvirtd
+  // says the UUID of one that goes by that, once it answers. It waits only a moment.
+  Result<std::map<pid_t, Name>> vms_by_qemu();
 
   // What the living QEMUs that go by this name say of themselves. `only_booted` leaves out those
   // that were started to take a domain from a stream.
@@ -97,7 +101,7 @@ class Domains {
     std::optional<bool> has_arrived;
   };
   using Known = std::map<std::string, Domain>;
-  using Uuids = std::map<std::pair<std::string, pid_t>, std::string>;  // By name and QEMU.
+  using Uuids = std::map<std::pair<std::string, pid_t>, Name>;  // By name and QEMU.
 
   std::filesystem::path socket() const { return run_dir_ / "../libvirt-sock-ro"; }
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
