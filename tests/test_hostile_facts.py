@@ -15,7 +15,7 @@ from fleets import start_fleet
 from rig import wait_until
 from rig.process import Process
 from staging import SMALL
-from support import ENDLESS
+from support import ENDLESS, is_stopped
 from test_packaging import shut_down
 
 pytestmark = pytest.mark.heavy
@@ -27,7 +27,7 @@ ITS_UUID = str(uuid.UUID(int=777))
 
 # Attaches the VMs that it is given, and then passes each line of its input on as facts.
 VMM = """
-import fcntl, os, socket, sys, types
+import contextlib, fcntl, os, socket, sys, types
 from fake_vmm import FakeVmm
 user, pid_file, vms = int(sys.argv[1]), sys.argv[2], sys.argv[5:]
 vmms = [FakeVmm(bytes(4096), vm) for vm in vms]
@@ -40,7 +40,8 @@ print(flush=True)
 for line in sys.stdin:
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as call:
         call.connect("vmm.sock.facts")
-        call.send(line.encode())
+        with contextlib.suppress(ConnectionError):  # A stranger is hung up on unread.
+            call.send(line.encode())
     print(flush=True)
 """
 
@@ -124,6 +125,7 @@ def test_an_answer_does_not_wait_for_a_flood_of_facts_to_be_parsed(a, domain):
     def work_before_an_answer(letter):
         with vmm(a, LIAR, domain) as liar:
             a.pause()
+            wait_until(lambda: is_stopped(a.process), "the agent to stop")
             for _ in range(400):
                 liar.send(letter * 130_000)
             before = a.cpu_seconds()
