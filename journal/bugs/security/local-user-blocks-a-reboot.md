@@ -18,6 +18,16 @@ Found by the audit.
 And any process of a user who may not run VMs was passed over. But a VMM can boot its VM as root, unseen, and then become such a user, and its host was granted a reboot. Found by an independent tester of the fleet's fixes.
 Then that held only for a process that began while an agent was up, which a VMM would have had to ask. But nobody is asked at a former or a mistyped socket, and an independent tester of the operator's side had a reboot granted over such a VM.
 
+**Would a helper with root's rights tell them apart?** A userfaultfd's inode belongs to the user who made it, which seemed a trace that a stranger cannot forge. We compared three processes of one user:
+
+| how it got its userfaultfd | the inode's owner |
+| --- | --- |
+| Made as root, which it then gave up | root |
+| Made from a `/dev/userfaultfd` that root had opened for it, as a jailer may | the user |
+| A stranger's, with `UFFD_USER_MODE_ONLY` | the user |
+
+Their links and `fdinfo` are the same, and a user without privilege can read none of them. So even root cannot tell the second from the third by these, and would grant a reboot over a VM.
+
 **What remains.** A stranger who copies a VMM's thread holds the reboot up, and `pageferry hosts` names the process. If it began while the agent was down, it also passes for a VMM on the host itself, as for a shutdown.
 All that an agent without privilege can read of it is the same as for a VMM that has given up root, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse, so that part of the fix was undone.
 `test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root` shows the loss.
