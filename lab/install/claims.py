@@ -68,10 +68,12 @@ def no_vm_can_take_the_name_or_open_the_memory_of_another(a, b):
     _assert_thief_fails(b, f"#!/bin/sh\nexec 3</proc/{pid}/mem", "Permission denied")
     _assert_thief_fails(b, f"#!/bin/sh\nreadlink -v /proc/{pid}/fd/0", "Permission denied")
     demo = a.run("cat /etc/pageferry/vms/demo")
-    # A boot of the VM that has just left is refused before its owner is looked at.
-    _assert_thief_fails(a, demo, "would run twice")
-    for options in ("--name other", "--incoming --name demo"):
+    for options in ("--name demo", "--name other", "--incoming --name demo"):
         _assert_thief_fails(a, demo.replace("--name demo", options), "nothing shows that")
+    # Nor can its own unit boot the VM that has just left.
+    a.attempt("systemctl start pageferry-vm@demo")
+    a.wait_for("journalctl -u pageferry-vm@demo | grep 'would run twice'")
+    a.run("systemctl stop pageferry-vm@demo; systemctl reset-failed")
 
 
 def a_postcopy_survives_upgrades_kills_and_new_certificates(a, b):

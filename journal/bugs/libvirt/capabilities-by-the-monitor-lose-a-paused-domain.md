@@ -1,6 +1,6 @@
 # Two commands by the monitor at the end of a paused move lose the domain
 
-**Fixed.** Cost: from the save until the end of libvirt's job, the source refuses an operator's `migrate-set-capabilities`, as QEMU does while it migrates. A copy of libvirt's own succeeds, and has no effect. `query-migrate-parameters` shows up to 64 KiB/s more `max-bandwidth` than QEMU has.
+**Partly fixed.** Cost: from the save until the end of libvirt's job, the source refuses an operator's `migrate-set-capabilities`, as QEMU does while it migrates. A copy of libvirt's own succeeds, and has no effect. `query-migrate-parameters` shows up to 64 KiB/s more `max-bandwidth` than QEMU has.
 
 Foreseen [with the cure for `cont` alone](cont-by-the-monitor-loses-a-paused-domain.md), and shown by an independent tester.
 
