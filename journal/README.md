@@ -17,7 +17,9 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
 - [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](bugs/fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
+- [Two commands by the monitor at the end of a paused move lose the domain](bugs/libvirt/capabilities-by-the-monitor-lose-a-paused-domain.md): partly fixed.
 - [A late order of postcopy reached the domain's next move](bugs/libvirt/late-order-reaches-the-next-move.md): partly fixed.
+- [Preallocated memory on small pages arrived thin](bugs/libvirt/preallocated-memory-arrives-thin.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](bugs/libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
 - [A stale copy passes the fence when the VM saves the same state again](bugs/ownership/equal-state-passes-the-fence.md): partly fixed.

@@ -4,7 +4,9 @@
 
 | bug | state |
 | --- | --- |
+| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | partly fixed |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
+| [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
@@ -13,7 +15,6 @@
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [The packaged move of a busy domain never ended](busy-domain-stayed-in-precopy.md) | fixed |
-| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | fixed |
 | [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
 | [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
 | [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | fixed |
@@ -50,7 +51,6 @@
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
 | [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
-| [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | fixed |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
 | [A domain that came back from a dead destination stayed paused](refused-cont-was-forgotten.md) | fixed |
 | [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |

@@ -16,3 +16,5 @@ The whole cure is to touch no page of a VMM's under the shared lock: each write 
 **Tests.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` and `test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed`, in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
 A ledger can no longer be opened anew for writing through `/proc`, so tests that act as its VMM now borrow that VMM's own descriptor.
 `test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults` is expected to fail, and does in about half of its runs.
+
+**A cure that is not in yet.** The kernel refuses a collapse while a pipe holds one of the pages. [A patch](holes-in-a-ledger-delay-others.patch) does that, and makes the race of the busy mapping certain. Its tests passed 6 of 6 crowded runs, after one failure whose cause is not known.
