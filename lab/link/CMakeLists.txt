@@ -2,8 +2,8 @@ pageferry_library(link
   SOURCES commands.cc meter.cc sockets.cc threads.cc wire.cc
           packets/datagram.cc packets/readers.cc packets/received.cc packets/router.cc
           packets/tenants.cc packets/tun.cc packets/writers.cc
-          proxy/connection.cc proxy/poller.cc proxy/proxy.cc proxy/spool.cc proxy/wires.cc
-          proxy/worker.cc
+          proxy/connection.cc proxy/dial.cc proxy/poller.cc proxy/proxy.cc proxy/spool.cc
+          proxy/wires.cc proxy/worker.cc
   LINKS pf_os nlohmann_json::nlohmann_json)
 
 add_executable(pageferry-link main.cc)

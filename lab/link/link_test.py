@@ -161,6 +161,14 @@ def test_opening_data_and_end_all_see_the_delay(make_lab):
         assert time.monotonic() - start >= 0.03
 
 
+def test_connections_reach_the_target_in_the_order_in_which_they_were_made(make_lab):
+    lab = make_lab()
+    with lab.held_up():
+        for number in range(30):
+            lab.dial().sendall(bytes([number]))
+    assert [lab.accept().recv(1)[0] for _ in range(30)] == list(range(30))
+
+
 def test_urgent_waits_its_turn_and_the_bulk_ahead_is_measured(make_lab):
     lab = make_lab(gbit=0.04)
     urgent, bulk = lab.connect("urgent"), lab.connect("bulk")

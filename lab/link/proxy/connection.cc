@@ -8,8 +8,9 @@
 
 namespace pageferry::link {
 
-Connection::Connection(ConnectionId id, const Route& route, Fd client) : id_(id), route_(route) {
-  ends_[kClient].socket = std::move(client);
+Connection::Connection(ConnectionId id, const Route& route, Caller caller)
+    : id_(id), route_(route), dial_(std::move(caller.dial)) {
+  ends_[kClient].socket = std::move(caller.socket);
 }
 
 std::optional<Packet> Connection::read(Side from, Rate rate) {
@@ -35,13 +36,13 @@ std::optional<Packet> Connection::read(Side from, Rate rate) {
 
 void Connection::arrive(Side from, const Packet& packet) {
   if (silent_) return;
-  if (!ends_[kTarget].socket) connect_target();
+  if (dial_) connect_target();
   ends_[from].crossed += packet.bytes;
   if (packet.last) ends_[from].stream = Stream::kEndCrossed;
 }
 
 void Connection::connect_target() {
-  Result<Fd> socket = connect_to(route_.target);
+  Result<Fd> socket = std::exchange(dial_, nullptr)->take_socket();
   if (!socket) return reset();
   ends_[kTarget].socket = std::move(*socket);
 }
@@ -69,6 +70,7 @@ void Connection::write(Side from) {
 
 void Connection::blackhole() {
   silent_ = true;
+  dial_.reset();
   for (End& end : ends_) {
     end.spool.clear();
     end.stream = end.socket ? Stream::kOpen : Stream::kEndDelivered;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "link/packet.h"
+#include "link/proxy/dial.h"
 #include "link/proxy/spool.h"
 #include "link/sockets.h"
 
@@ -14,7 +15,7 @@ namespace pageferry::link {
 class Connection {
  public:
   // The target is connected to when the first packet reaches it.
-  Connection(ConnectionId id, const Route& route, Fd client);
+  Connection(ConnectionId id, const Route& route, Caller caller);
 
   // Reads a step of what is waiting at `from`, as peek() does, and returns a packet for it.
   std::optional<Packet> read(Side from, Rate rate);
@@ -55,6 +56,7 @@ class Connection {
 
   const ConnectionId id_;
   const Route route_;
+  std::shared_ptr<Dial> dial_;  // Until the target is connected to, or never will be.
   std::array<End, 2> ends_;
   bool corrupt_next_ = false;
   bool silent_ = false;

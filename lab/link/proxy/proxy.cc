@@ -34,9 +34,11 @@ void Proxy::serve_until_readable(int fd) {
 // further behind clients that give up and try again.
 void Proxy::accept(Listener& listener) {
   constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-  std::vector<std::vector<Fd>> shares(workers_.size());
+  std::vector<std::vector<Caller>> shares(workers_.size());
   while (Fd client{::accept4(listener.socket.get(), nullptr, nullptr, kFlags)}) {
-    shares[listener.next_worker++ % shares.size()].push_back(std::move(client));
+    auto dial = std::make_shared<Dial>(listener.route.target, listener.last_dial);
+    listener.last_dial = dial;
+    shares[listener.next_worker++ % shares.size()].push_back({std::move(client), std::move(dial)});
   }
   for (size_t i = 0; i < shares.size(); ++i) {
     std::erase_if(lasting_faults_, [](const Fault& fault) { return fault.until <= now(); });

@@ -29,6 +29,7 @@ class Proxy : public Link {
     Route route;
     Fd socket;
     size_t next_worker = 0;
+    std::weak_ptr<Dial> last_dial = {};
   };
 
   void accept(Listener& listener);

@@ -21,12 +21,12 @@ Worker::~Worker() {
   mailbox_.call([this] { stopped_ = true; });
 }
 
-void Worker::adopt(const Route& route, std::vector<Fd> clients, std::span<const Fault> faults) {
-  if (clients.empty()) return;
+void Worker::adopt(const Route& route, std::vector<Caller> callers, std::span<const Fault> faults) {
+  if (callers.empty()) return;
   std::vector<std::pair<ConnectionId, Connection>> fresh;
-  for (Fd& client : clients) {
+  for (Caller& caller : callers) {
     ConnectionId id{index_, adopted_++};
-    fresh.emplace_back(id, Connection(id, route, std::move(client)));
+    fresh.emplace_back(id, Connection(id, route, std::move(caller)));
   }
   mailbox_.call([&] {
     for (auto& [id, connection] : fresh) {

@@ -24,7 +24,7 @@ class Worker {
   ~Worker();
 
   // Takes over new connections, which suffer `faults`.
-  void adopt(const Route& route, std::vector<Fd> clients, std::span<const Fault> faults);
+  void adopt(const Route& route, std::vector<Caller> callers, std::span<const Fault> faults);
 
   void inject(const Fault& fault);
   void add_errors_to(Errors& sum);
