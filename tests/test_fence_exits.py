@@ -1,19 +1,22 @@
 """A QEMU that may not run the VM writes nothing to its disks."""
 
+import fcntl
+import struct
 import subprocess
 
 import pytest
 import test_qemu_fence_stops
-from known import known_issue, the_known_issue
+from counting import Counting
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
-from rig import RigError
+from released import taken_from
+from rig import RigError, wait_until
 from test_fence import on_storage
 from test_fence_changes import assert_boot_is_refused, drive
 from test_fence_waiting_boots import unlocked
 from test_qemu_fence import loaded
 from test_qemu_fence_boots import create, make_look_in_use
-from test_qemu_fence_stops import domain_with_a_directory, stopped
+from test_qemu_fence_stops import assert_is_stale, domain_with_a_directory, stopped
 
 pytestmark = pytest.mark.heavy
 directory = test_qemu_fence_stops.directory
@@ -39,7 +42,9 @@ def shut_down(vm):
 
 def stale_copy(rig, a, b, qemu, image):
     """Returns it, and what the true VM has made of the image since."""
-    write(stale := stopped(rig, a, qemu, *unlocked(image)), 1, "0 64k")
+    write(stale := stopped(rig, a, qemu, *unlocked(create(image))), 1, "0 64k")
+    bitmap = {"node": "virtio0", "name": "backup", "persistent": True}
+    stale.monitor.execute("block-dirty-bitmap-add", bitmap)  # A stored one would keep the boot off.
     write(stopped(rig, b, qemu, *unlocked(image)), 2, "64k 512k")
     return stale, image.read_bytes()
 
@@ -59,12 +64,76 @@ def test_nor_write_them_at_a_command(rig, a, b, qemu, image):
     assert image.read_bytes() == before
 
 
-@known_issue("a stale QEMU obeys block_resize")
-def test_nor_at_a_resize(rig, a, b, image):
-    stale, before = stale_copy(rig, a, b, QEMU, image)
-    stale.human("block_resize virtio0 2M")
-    with the_known_issue():
-        assert image.read_bytes() == before
+def export(rig, vm):
+    """Returns a command that writes through it."""
+    address = {"type": "unix", "data": {"path": str(rig.directory / "nbd")}}
+    vm.monitor.execute("nbd-server-start", {"addr": address})
+    vm.monitor.execute("nbd-server-add", {"device": "virtio0", "writable": True})
+    return ["qemu-io", "-fraw", "-cwrite 0 1k", f"nbd+unix:///virtio0?socket={rig.directory}/nbd"]
+
+
+def test_nor_at_a_resize_or_for_an_export(rig, a, b, qemu, image):
+    stale, before = stale_copy(rig, a, b, qemu, image)
+    assert "this copy is stale" in stale.human("block_resize virtio0 2M")
+    with pytest.raises(RigError, match="this copy is stale"):
+        stale.monitor.execute("block_resize", {"device": "virtio0", "size": 2 << 20})
+    with pytest.raises(RigError, match="this copy is stale"):
+        export(rig, stale)
+    assert image.read_bytes() == before
+
+
+SHARED = "-global", "virtio-blk-device.share-rw=on"  # With an export that writes.
+ENDLESS_STREAM = {"device": "virtio0", "speed": 1}
+
+
+def overlay(rig):
+    base, top = create(rig.directory / "base"), rig.directory / "top"
+    subprocess.run(["qemu-io", "-cwrite -q 0 1M", base], check=True)
+    subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fqcow2", "-b", base, top], check=True)
+    return top
+
+
+@pytest.mark.parametrize("writer", ["a job from before the stop", "an export from after it"])
+def test_no_boot_comes_beside_a_stopped_guest_whose_qemu_writes(rig, a, b, qemu, writer):
+    top = overlay(rig)
+    (vm := Counting(rig, a, qemu, *unlocked(top), *SHARED)).await_counting()
+    if "job" in writer:
+        vm.monitor.execute("block-stream", ENDLESS_STREAM)
+    vm.monitor.execute("stop")
+    if "export" in writer:
+        export(rig, vm)
+    assert_boot_is_refused(rig, b, *unlocked(top))
+    vm.human("block_job_cancel virtio0" if "job" in writer else "nbd_server_stop")
+    wait_until(lambda: not is_reserved(top), "the reservation to end")
+    stopped(rig, b, qemu, *unlocked(top))
+
+
+def is_reserved(image):
+    with open(image) as file:
+        asked = struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0)
+        return fcntl.fcntl(file, fcntl.F_OFD_GETLK, asked)[0] != fcntl.F_UNLCK
+
+
+def test_one_that_comes_all_the_same_ends_the_writing(rig, a, qemu, programs):
+    with taken_from(rig, programs["released"]):
+        old = rig.host("old")
+    options = *unlocked(overlay(rig)), *SHARED
+    writing = export(rig, vm := stopped(rig, a, qemu, *options))
+    subprocess.run(writing, check=True)
+    vm.monitor.execute("block-stream", ENDLESS_STREAM)
+    stopped(rig, old, QEMU, *options)
+    wait_until(lambda: not vm.monitor.execute("query-block-exports"), "the export to close")
+    assert subprocess.run(writing).returncode != 0
+    wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "paused", "the pause")
+
+
+def test_a_resize_outdates_the_tables_of_a_boot_that_waits(rig, a, b, qemu):
+    options = unlocked(create(rig.directory / "disk.qcow2"))
+    vm, waiting = stopped(rig, a, qemu, *options), Counting(rig, b, qemu, *options, "-S")
+    vm.monitor.execute("block_resize", {"device": "virtio0", "size": 2 << 30})
+    assert_is_stale(waiting)
+    vm.monitor.execute("cont")
+    vm.await_counting()
 
 
 def test_a_fresh_one_does(rig, a, qemu, directory, image):

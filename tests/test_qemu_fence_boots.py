@@ -6,7 +6,6 @@ import subprocess
 import pytest
 import test_qemu_fence_stops
 from counting import Counting
-from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from test_qemu_fence import move_on
@@ -57,17 +56,23 @@ def test_nor_has_one_that_only_the_agent_refuses(rig, a, b, agent):
     assert image.read_bytes() == before
 
 
-@known_issue("a fence on an image is asked only once QEMU has opened that")
-def test_nor_has_one_that_only_the_mark_on_its_image_refuses(rig, a, b):
+WAYS = {
+    "drive": "-drive file={},format=qcow2,if=virtio,file.locking=off",
+    "as libvirt does": "-blockdev file,node-name=f,filename={},locking=off,auto-read-only=on "
+    "-blockdev qcow2,node-name=d,file=f -device virtio-blk-pci,drive=d",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_nor_has_one_that_only_the_mark_on_its_image_refuses(rig, a, b, qemu, way):
     image = create(rig.directory / "disk.qcow2")
-    options = "-drive", f"file={image},format=qcow2,if=virtio,file.locking=off"
-    first = Counting(rig, a, QEMU, *options)
-    move_on(rig, a, b, QEMU, options).await_counting()
+    options = [word.format(image) for word in WAYS[way].split()]
+    first = Counting(rig, a, qemu, *options)
+    move_on(rig, a, b, qemu, options).await_counting()
     before = make_look_in_use(image)
     a.kill()
-    assert first.start_again().wait() != 0
-    with the_known_issue():
-        assert image.read_bytes() == before
+    assert first.start_again().wait() == 5
+    assert image.read_bytes() == before
 
 
 def test_nor_has_a_second_one_on_the_same_host(rig, a):

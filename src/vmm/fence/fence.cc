@@ -87,9 +87,21 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   }
 }
 
-Result<> Fence::check_may_open() {
+void Fence::update_reservations() {
   ScopedLock lock(mutex_);
-  if (own_file_.empty() || !places_.front().file.is_reserved()) return {};
+  unlock_unheld();
+}
+
+Result<> Fence::take_to_open(const std::string& image) {
+  PF_TRY(take());
+  ScopedLock lock(mutex_);
+  auto is_it = [&](const Place& place) { return is_image_at(place.file, image); };
+  if (!image.empty() && std::ranges::none_of(places_, is_it)) {
+    places_.push_back({MarkFile(Kind::kImage, image), OwnEntry(vm_)});
+    PF_TRY(judge(places_.back(), take_at(places_.back())));
+  }
+  auto is_reserved = [this](const Place& place) { return place.file.is_reserved(vm_); };
+  if (std::ranges::none_of(places_, is_reserved)) return {};
   return fail(kRefused,
               "{} would run twice: another VMM has it stopped or paused, and to open its images "
               "would damage them. End that VMM first",
@@ -528,10 +540,13 @@ bool Fence::holds(const Place& place) const {
 }
 
 void Fence::unlock_unheld() {
-  if (state_ == State::kStopped && has_copy_ && has_fragile_disks_ && !reservation_ &&
-      !own_file_.empty())
-    reservation_ = places_.front().file.reserve();
+  const bool reserves = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
   for (Place& place : places_) {
+    if (!reserves || place.file.kind() == Kind::kBackingImage) {
+      place.reservation = {};
+    } else if (state_ == State::kStopped && !place.reservation) {
+      place.reservation = place.file.reserve(vm_);
+    }
     if (!holds(place)) place.file.unlock();
   }
   sum_up_troubles();

@@ -36,10 +36,13 @@ class Fence {
   // older than a snapshot marks one of those.
   void set_disks(const std::vector<std::string>& paths,
                  const std::vector<std::string>& backing = {});
-  // Whether a boot would write to the disks merely as it opens them. If so, a copy that stands
-  // still reserves them in the directory, and the second fails for a boot that has taken the VM.
+  // Whether no boot may so much as open the disks beside this copy. If so, it reserves them while
+  // it stands still, from its next step on. The second is such a step.
   void set_fragile(bool are_fragile) { has_fragile_disks_ = are_fragile; }
-  Result<> check_may_open();
+  void update_reservations();
+  // take() for a boot, before it opens that image, or any if this is empty. It also fails if they
+  // are reserved.
+  Result<> take_to_open(const std::string& image = "");
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
   // Takes such a look.
@@ -98,6 +101,7 @@ class Fence {
     OwnEntry entry;
     std::optional<Mark> first_seen;        // Of a backing image, which need not name the copy.
     std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
+    Fd reservation;
     bool names_copy = false;
     bool owes_flush = false;
     bool is_lent = false;
@@ -152,7 +156,6 @@ class Fence {
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
-  Fd reservation_ PF_GUARDED_BY(mutex_);
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

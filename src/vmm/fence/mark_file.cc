@@ -133,16 +133,21 @@ bool MarkFile::finds_qemus_locks() const {
   return opened && opened->is_guarded_by_qemu();
 }
 
-Fd MarkFile::reserve() const {
+// VMs may share an image.
+off_t MarkFile::reserved_byte(uint32_t vm) const {
+  return kReservationsByte - (kind_ == Kind::kOwnFile ? 0 : vm);
+}
+
+Fd MarkFile::reserve(uint32_t vm) const {
   Result<MarkFile> opened = open();
-  if (!opened || !set_lock(opened->file_, F_RDLCK, kReservationsByte)) return {};
+  if (!opened || !set_lock(opened->file_, F_RDLCK, reserved_byte(vm))) return {};
   return std::move(opened->file_);
 }
 
 // A lock that begins lower is a reader's, on all of the file.
-bool MarkFile::is_reserved() const {
-  const std::optional<struct flock> other = find_lock(file_, kReservationsByte);
-  return other && other->l_start == kReservationsByte;
+bool MarkFile::is_reserved(uint32_t vm) const {
+  const std::optional<struct flock> other = find_lock(file_, reserved_byte(vm));
+  return other && other->l_start == reserved_byte(vm);
 }
 
 Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {

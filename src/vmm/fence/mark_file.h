@@ -40,7 +40,7 @@ class MarkFile {
 
   // Takes a shared lock that only is_reserved() heeds. It lasts as long as the descriptor, which is
   // empty if that has failed.
-  Fd reserve() const;
+  Fd reserve(uint32_t vm) const;
 
   // Reads it without the VM's lock, so that a reader whose storage hangs holds nobody up.
   struct Look {
@@ -68,7 +68,7 @@ class MarkFile {
   Result<> write(const Mark& mark) const;
   // Makes what was written outlast a crash of this host.
   Result<> flush() const;
-  bool is_reserved() const;
+  bool is_reserved(uint32_t vm) const;
   // Whether it could be locked, and opened for writing.
   Result<> check_is_sound() const;
   // Whether a QEMU keeps other writers off it. With `share-rw` or `locking=off` none does.
@@ -82,6 +82,7 @@ class MarkFile {
   Result<> take_lock(uint32_t vm, bool beside_a_reader);
   bool keeps_lock(uint32_t vm);
   Holder find_holder(uint32_t vm) const;
+  off_t reserved_byte(uint32_t vm) const;
   Result<Mark> read_attribute() const;
   std::unexpected<Error> fail_at(const char* step) const;
 

@@ -34,8 +34,9 @@ bool has_seen_a_resize();
 Result<> call_before_copies(void (*call)());
 // The same once `device_add` or a disk's snapshot has returned, whether or not it has failed.
 Result<> call_after_plugs(void (*call)());
-// The commands that write or close an image fail from now on if `admit` does.
-void ask_before_writes(Result<> (*admit)());
+// The commands that write or close an image fail from now on if `admit` does. `done` follows each,
+// in either case. Both may be called in a coroutine.
+void ask_before_writes(Result<> (*admit)(bool writes_raw_disks), void (*done)());
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

@@ -1,5 +1,6 @@
 #include "vmm/qemu/run_fence.h"
 
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,8 @@
 
 #include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/inventory.h"
+#include "vmm/qemu/jobs.h"
+#include "vmm/qemu/open_hook.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -65,23 +68,43 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
       [](void* context, bool running, int) {
         MemoryPatience patience;
         auto& self = *static_cast<RunFence*>(context);
-        running ? self.pass() : self.handle_stop();
+        if (running) return self.pass();
+        self.has_jobs_ = may_have_jobs_or_exports();
+        self.set_fragile(self.is_fragile_ || self.has_jobs_);
+        self.handle_stop();
+        self.keep_renewing();
       },
       this, INT_MIN);
 }
 
 Result<> RunFence::take_for_opening_disks() {
   is_of_a_boot_ = true;
-  return catching([this]() -> Result<> {
-    PF_TRY(take());
-    return check_may_open();
-  });
+  installed = this;
+  call_before_opening([](const char* path) { installed->handle_open(path); });
+  return catching([this] { return take_to_open(); });
+}
+
+// A file without a mark can refuse nothing, and may be no image.
+void RunFence::handle_open(const char* path) {
+  if (::getxattr(path, fence::MarkFile::kAttribute, nullptr, 0) < 0 &&
+      (errno == ENODATA || errno == ENOTSUP || errno == ENOENT))
+    return;
+  if (Result<> taken = catching([&] { return take_to_open(path); }); !taken) {
+    say(taken.error().message);
+    ::_exit(kExitRefused);  // There is no VM yet.
+  }
 }
 
 void RunFence::handle_machine_built() {
+  call_before_opening(nullptr);
   streams_.install();
   installed = this;
-  ask_before_writes([] { return catching([] { return installed->admit_write(); }); });
+  ask_before_writes(
+      [](bool raw) { return catching([raw] { return installed->admit_write(raw); }); },
+      [] {
+        MemoryPatience patience;
+        installed->reserve_if(/*is_writing=*/false);
+      });
   shutdown_.notify = [](Notifier* notifier, void*) {
     MemoryPatience patience;
     static_cast<RunFence*>(notifier->context)->handle_shutdown();
@@ -113,8 +136,26 @@ Result<> RunFence::check_tables() {
   return check_may_close();
 }
 
-// Another's lock is no reason: the destination of a block migration gets such commands.
-Result<> RunFence::admit_write() { return check_tables() ? Result<>() : check_not_stale(); }
+Result<> RunFence::admit_write(bool writes_raw_disks) {
+  if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
+  if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
+  if (!has_tables_ && !writes_raw_disks) return {};
+  reserve_if(/*is_writing=*/true);
+  // Another's lock is no reason: the destination of a block migration gets such commands.
+  if (!check_may_close()) return check_not_stale();
+  // To a boot that waits with the old tables, this is as good as a run.
+  if (has_run_ && has_tables_ && !gate_.is_saving() && start()) handle_stop();
+  return {};
+}
+
+// No boot may come while QEMU writes the disks, whether or not the guest does.
+void RunFence::reserve_if(bool is_writing) {
+  if (!link_.check() || runs_()) return;
+  has_jobs_ = may_have_jobs_or_exports();
+  set_fragile(is_fragile_ || has_jobs_ || is_writing);
+  update_reservations();
+  keep_renewing();
+}
 
 void RunFence::handle_shutdown() {
   if (const Result<> is_fresh = check_tables(); !is_fresh) {
@@ -165,6 +206,7 @@ void RunFence::follow_disks() {
 void RunFence::pass() {
   gate_.await("start");
   has_run_ = true;
+  has_jobs_ = false;  // The lock stands for them.
   follow_disks();
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = start();
@@ -175,7 +217,8 @@ void RunFence::pass() {
 
 // If no thread can be had, the next start tries again.
 void RunFence::keep_renewing() {
-  if (is_renewing_ || !(holds_lock_on(Kind::kOwnFile) || holds_lock_on(Kind::kImage))) return;
+  if (is_renewing_ || !(has_jobs_ || holds_lock_on(Kind::kOwnFile) || holds_lock_on(Kind::kImage)))
+    return;
   auto body = [this] {
     for (;;) {
       std::this_thread::sleep_for(kRenewalInterval);
@@ -186,20 +229,36 @@ void RunFence::keep_renewing() {
 }
 
 void RunFence::renew_or_stop() {
+  if (has_jobs_) {  // Nothing tells of their end.
+    BigLock lock(qemu_);
+    reserve_if(/*is_writing=*/false);
+  }
   if (holds_lock_on(Kind::kImage)) {  // One that has been unplugged must not stay open.
     find_disks();
     handle_plug();
   }
   Result<> is_fresh = renew();
-  if (is_fresh || !link_.check()) return;
-  say({"the guest is stopped, since ", is_fresh.error().message});
-  prepare_to_stop_();
-  ask_to_stop_(kRunStatePaused);
+  if (!link_.check()) return;
+  if (!is_fresh) {
+    say({"the guest is stopped, since ", is_fresh.error().message});
+    prepare_to_stop_();
+    ask_to_stop_(kRunStatePaused);
+  } else if (has_jobs_) {  // Storage may drop a reservation too.
+    is_fresh = check_not_stale();
+  }
+  if (is_fresh) return;
+  BigLock lock(qemu_);
+  has_jobs_ = false;
+  if (!may_have_jobs_or_exports() || block_layer::has_inactive()) return;
+  pause_jobs_and_close_exports();
+  say({"block jobs are paused and exports closed, since ", is_fresh.error().message});
 }
 
 void RunFence::use_disks(const Result<Files>& files) {
   if (!files) return say({"the fence keeps to the disks that it knows: ", files.error().message});
-  set_fragile(files->are_fragile);
+  has_tables_ = files->have_tables;
+  is_fragile_ = files->are_fragile;
+  set_fragile(files->are_fragile || files->have_jobs);
   set_disks(files->written, files->backing);
 }
 
@@ -216,7 +275,7 @@ Result<RunFence::Files> RunFence::list_disks() {
     const Json drives = Json::parse(*text, nullptr, false);
     free_string_(text, 1);
     free_list_(answer);
-    Files files;
+    Files files{.have_jobs = may_have_jobs_or_exports()};
     for (const Json& drive : drives) {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");

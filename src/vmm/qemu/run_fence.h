@@ -23,7 +23,8 @@ class RunFence final : public fence::Fence {
 
   // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
   // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.
-  // If it has read tables by then, any later run elsewhere makes this boot stale.
+  // QEMU exits before it opens an image whose mark refuses it. If it has read tables by then, any
+  // later run elsewhere makes this boot stale.
   Result<> take_for_opening_disks();
   bool is_of_a_boot() const { return is_of_a_boot_; }
 
@@ -35,10 +36,12 @@ class RunFence final : public fence::Fence {
 
  private:
   // QEMU calls these with its big lock.
+  void handle_open(const char* path);
   void handle_machine_built();
   void handle_shutdown();
   Result<> check_tables();
-  Result<> admit_write();
+  Result<> admit_write(bool writes_raw_disks);
+  void reserve_if(bool is_writing);
   Result<> note_tables();
   Result<> admit_cont();
   Result<> admit_stream();
@@ -49,6 +52,7 @@ class RunFence final : public fence::Fence {
     std::vector<std::string> written, backing;
     bool have_tables = false;
     bool are_fragile = false;
+    bool have_jobs = false;  // Or exports.
   };
   Result<Files> list_disks();
   void use_disks(const Result<Files>& files);
@@ -64,6 +68,7 @@ class RunFence final : public fence::Fence {
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
   bool (*runs_)() = link_("runstate_is_running");
+  bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
   void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
   void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
   void (*ask_to_stop_)(int state) = link_("qemu_system_vmstop_request");
@@ -77,6 +82,8 @@ class RunFence final : public fence::Fence {
   bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
   bool has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
+  // As last seen.
+  std::atomic<bool> has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
 };
 
 }  // namespace pageferry::qemu

@@ -1,0 +1,12 @@
+#pragma once
+
+// Block jobs and exports go on writing the disks while the guest stands still. These need the big
+// lock.
+namespace pageferry::qemu {
+
+// True also if this QEMU cannot be asked.
+bool may_have_jobs_or_exports();
+// `job-resume` undoes the first. A mirror or a backup only reads the VM's disks, and goes on.
+void pause_jobs_and_close_exports();
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,11 @@
+#pragma once
+
+// QEMU has no hook between its learning of an image's name and its first write there. So the
+// adapter stands in for the C library's open64(), and passes each call on.
+namespace pageferry::qemu {
+
+// From now on, `call` comes before this thread opens any file for reading and writing, unless it
+// does that itself. Null ends that.
+void call_before_opening(void (*call)(const char* path));
+
+}  // namespace pageferry::qemu
