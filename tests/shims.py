@@ -6,11 +6,12 @@ from pathlib import Path
 
 from rig.built import copy_built
 from rig.guest import Guest
+from rig.storage import SHIM
 
 
 def library(rig, source):
     """Returns one of the libraries, built."""
-    code = Path(__file__).with_name(source)
+    code = SHIM if source == SHIM.name else Path(__file__).with_name(source)
 
     def build(file):
         subprocess.run(["cc", "-shared", "-fPIC", "-o", file, code], check=True)

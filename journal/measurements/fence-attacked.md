@@ -3,7 +3,7 @@
 **Problem.** [The fence](../decisions/fence.md) is on by default, so it must neither let a stale copy run nor stop a sound one. Its own tests were written with it.
 
 **Method.** Someone who wrote none of it read the code for places to push, and then made the mistakes of operators, supervisors and failover software on real processes: the stand-in guest, QEMU 7.2 and libvirt 9.0.
-The storage was a local file system, with faults injected by [troubled_storage.c](../../tests/troubled_storage.c). No network file system, SELinux or AppArmor was tried, and no latency was measured.
+The storage was a local file system, with faults injected by [troubled_storage.c](../../lab/rig/troubled_storage.c). No network file system, SELinux or AppArmor was tried, and no latency was measured.
 
 **Result.** The rule for staleness held, and no mark called a sound copy stale. The worst finds came from the waiting that the fence had added: storage that hung at one host could lose or strand the VM. Those are cured.
 Random faults met none of the finds.

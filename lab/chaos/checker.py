@@ -30,9 +30,15 @@ def check(entries):
     """Returns the violations, as (promise, what happened)."""
     found = [(promise.__name__, what) for promise in _OF_EPISODES for what in promise(entries)]
     for story in stories(entries):
-        for promise in _OF_MIGRATIONS:
+        for promise in _promises_for(story):
             found += [(promise.__name__, f"{story.vm} {story.id}: {w}") for w in promise(story)]
     return found
+
+
+def _promises_for(story):
+    if story.was_usurped:
+        return [no_boot_beside_the_vm, never_runs_twice, pages_are_placed_once]
+    return [p for p in _OF_MIGRATIONS if not (story.power_off and p in _OF_A_VM_THAT_LIVES_ON)]
 
 
 def nothing_hangs(entries):
@@ -128,6 +134,33 @@ def never_runs_twice(story):
         yield "both VMMs were resumed"
 
 
+def no_boot_beside_the_vm(story):
+    """Once a fresh boot has got in, the old copy is not running, and never runs again."""
+    for boot in story.boots():
+        resumes = (e["at_ns"] for side in SIDES for e in story.events(side, "resumed"))
+        if boot["is_admitted"] and (story.keepers or max(resumes, default=0) > boot["at_ns"]):
+            yield f"a boot got in ({boot['where']}), and the old copy ran beside it or after it"
+        elif not boot["is_admitted"] and f"attaching {story.vm}: " not in boot["said"]:
+            yield f"a boot ({boot['where']}) was neither admitted nor refused: {boot['said']}"
+
+
+def a_power_off_is_no_loss(story):
+    if not story.power_off:
+        return
+    truth = "cancelled" if story.power_off["side"] == "source" else "completed"
+    # It may have failed just before, which fails_only_for_a_reason() judges.
+    may_have_failed = truth == "cancelled"
+    for side in SIDES:
+        outcomes = story.outcomes(side)
+        # A destination may never have heard of the move.
+        has_heard = outcomes or side == "source" or story.events(side)
+        if has_heard and outcomes != {truth} and not (may_have_failed and outcomes == {"failed"}):
+            yield f"it was {truth}, and the {side} said {sorted(outcomes)}"
+    for boot in story.boots():
+        if not boot["is_admitted"]:
+            yield f"it ran nowhere, and could not be started again: {boot['said']}"
+
+
 def _was_destroyed(story):
     """Whether a host lost its part of the VM after the handover, which nothing can survive."""
     if story.first("destination", "resumed") < story.vmm_killed_ns("destination") < math.inf:
@@ -172,10 +205,11 @@ def _names_its_vmm(story, reason):
 
 
 def _names_what_it_met(story, reason):
-    """A shortage, or trouble with a VMM's socket, may end a move if the reason says so."""
+    """A shortage, or trouble with a VMM's socket or storage, may end a move if it says so."""
     return (
         (names_a_shortage(reason) and story.met("short", "short_vmm"))
         or ("connection broke" in reason and story.met("hang_up", "truncate"))
+        or (f"the fence of {story.vm} cannot be used" in reason and story.storage_failed)
         or ("VMM protocol" in reason and story.met("truncate"))
         or ("no VMM is waiting" in reason and story.met("stall_vmm", "short", "short_vmm"))
     )
@@ -234,7 +268,7 @@ def fails_only_for_a_reason(story):
             if status["outcome"] == "failed" and not excused:
                 yield f"the {side} failed where it should have recovered: {status['reason']}"
             cancels = [call.get("error") for call in story.calls("cancel")]
-            cancels += [None] * len(story.ordered("want_vm"))
+            cancels += [None] * (len(story.ordered("want_vm")) + bool(story.power_off))
             if status["outcome"] == "cancelled" and not {None, *_UNANSWERED} & {*cancels}:
                 yield f"the {side} says cancelled, but no cancel was accepted"
 
@@ -363,6 +397,7 @@ def callbacks_come_in_order(story):
     for side in SIDES:
         steps = " ".join(event.get("ending", event["event"]) for event in story.events(side))
         was_killed = story.vmm_killed_ns(side) < math.inf
+        was_killed |= bool(story.power_off) and story.power_off["side"] == side
         ran_short = any(names_a_shortage(status["reason"]) for status in story.statuses(side))
         if not steps and ran_short and story.met("short", "short_vmm"):
             continue  # Its ledger never reached the VMM.
@@ -382,6 +417,9 @@ def hosts_tell_the_truth(story):
         abandoned = any("reply" in call for call in story.calls("abandon", side))
         unaware = side == "source" and "moved" not in story.endings(side)
         expected = {"lost", "unknown"} if abandoned and unaware and not story.keepers else allowed
+        # Or it repeats the word of a destination that was abandoned first, which is judged in turn.
+        if unaware and not story.keepers and story.outcomes("destination") == {"unknown"}:
+            expected = expected | {"unknown"}
         # A host that was left with only its disk cannot know, and may claim nothing.
         open_ended = [status for status in story.statuses(side) if not status["outcome"]]
         had_only_disk = any("attach again" in status["waiting_for"] for status in open_ended[-1:])
@@ -435,6 +473,8 @@ _OF_MIGRATIONS = (
     pages_are_placed_once,
     tracking_misses_no_write,
     never_runs_twice,
+    no_boot_beside_the_vm,
+    a_power_off_is_no_loss,
     never_lost,
     only_an_operator_gives_up,
     fails_only_for_a_reason,
@@ -452,4 +492,6 @@ _OF_MIGRATIONS = (
     hosts_tell_the_truth,
     status_never_runs_backwards,
 )
+# After a power-off, a_power_off_is_no_loss() stands in for these.
+_OF_A_VM_THAT_LIVES_ON = (never_lost, hosts_tell_the_truth)
 PROMISES = [promise.__name__ for promise in _OF_EPISODES + _OF_MIGRATIONS]

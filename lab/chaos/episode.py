@@ -1,6 +1,7 @@
 """Plays an episode with real processes. It judges nothing: it only keeps the record."""
 
 import contextlib
+import functools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from . import probes
 from .bystanders import Bystanders, issue_certificate
 from .move import Move
 from .record import Record
+from .supervisor import Supervisor
 from .victim import Victim
 
 # With all faults healed, a round needs a few seconds at most.
@@ -63,23 +65,33 @@ def _play_rounds(rig, episode, record):
         host.start()
     victims = {host: Victim(host, record, episode.seed) for host in hosts}
     vms = [
-        rig.vm(spec, seed=episode.seed + n, flags=flags)
+        rig.vm(spec, seed=episode.seed + n, flags=flags, copies=2 + episode.is_supervised)
         for n, (spec, flags) in enumerate(episode.vms)
     ]
     for vm in vms:
         about = dict(page_size=vm.spec["page_size"], backing=vm.backing, mib=vm.spec["mib"])
         record.add("vm", vm=vm.name, **about, throttle=vm.spec.get("throttle", "writers"))
+    supervisors = {vm: Supervisor(rig, record, vm) for vm in vms if episode.is_supervised}
     homes = [(vm.boot(hosts[0]), *hosts) for vm in vms]
 
     for plan in episode.rounds:
         moves = [Move(record, vm, *home, trip) for vm, home, trip in zip(vms, homes, plan.trips)]
         bystanders = Bystanders(record, moves, links, victims, episode.seed)
         try:
-            errands = bystanders.errands() if episode.has_bystanders else ()
-            _Round(record, moves, links, victims).play(plan.faults, errands)
+            errands = list(bystanders.errands()) if episode.has_bystanders else []
+            restarted = (move for move, trip in zip(moves, plan.trips) if trip.is_restarted)
+            errands += [functools.partial(supervisors[move.vm].watch, move) for move in restarted]
+            _Round(record, moves, links, victims, supervisors).play(plan.faults, errands)
         finally:
             keepers = [move.conclude() for move in moves if move.id]
-        _await_release(record, hosts, [m.guests[k] for m, k in zip(moves, keepers) if k])
+        # An agent holds a stale copy until it is abandoned.
+        if not any(move.is_usurped for move in moves):
+            _await_release(record, hosts, [m.guests[k] for m, k in zip(moves, keepers) if k])
+        for move in (move for move in moves if move.is_powered_off):
+            supervisors[move.vm].start_again(move)
+        for move, trip, keeper in zip(moves, plan.trips, keepers):
+            if trip.reboots_with and keeper == "destination":
+                supervisors[move.vm].reboot(move, victims[move.hosts["source"]], trip.reboots_with)
         if None in keepers:
             return
         other = {"source": "destination", "destination": "source"}
@@ -116,8 +128,9 @@ def _cap_host(host, gbit):
 
 
 class _Round:
-    def __init__(self, record, moves, links, victims):
+    def __init__(self, record, moves, links, victims, supervisors):
         self._record, self._moves, self._links, self._victims = record, moves, links, victims
+        self._supervisors = supervisors
         self._started, self._over = threading.Event(), threading.Event()
         self._unmanaged = [move for move in moves if not move.manager]
 
@@ -203,7 +216,7 @@ class _Round:
             return True
         self._started.wait()
         while at not in ("before", "start", *_IN_A_CHAIN) and not move.has_reached(at):
-            if move.is_over_for_the_vm or self._over.wait(0.0005):
+            if not move.may_reach(at) or self._over.wait(0.0005):
                 return False
             if time.monotonic() > self._began + HANG_S:
                 return False
@@ -216,6 +229,11 @@ class _Round:
             move.order(side, do)
         elif do == "kill_vmm":
             move.kill_vmm(side)
+        elif do == "power_off":
+            move.power_off()
+        elif do in Supervisor.FAULTS:
+            details.pop("for_ms")
+            getattr(self._supervisors[move.vm], do)(move, for_s, **details)
         elif do == "kill_unresumed":
             move.kill_unresumed(for_s)
         elif do == "miss":

@@ -36,6 +36,7 @@ class Move:
         self._turns = {side: threading.Lock() for side in self.hosts}
         self._born_ns = time.monotonic_ns()
         self._told_to_fail = self._log_is_failing = self._never_ran = False
+        self.is_usurped = self.is_powered_off = False
         for side, tripwires in trip.tripwires.items():
             for point, action in tripwires.items():
                 self.guests[side].ask("on", point=point, action=action)
@@ -104,6 +105,14 @@ class Move:
         self._record.add("harm", do="kill_vmm", id=self.id, side=side)
         self._killed.add(side)
         self.guests[side].process.kill()
+
+    def power_off(self):
+        """Only a guest that runs can do that."""
+        for side, guest in self.guests.items():
+            with contextlib.suppress(RigError, OSError):
+                at_ns = guest.ask("power_off")["at_ns"]
+                self._record.add("harm", do="power_off", id=self.id, side=side, at_ns=at_ns)
+                self.is_powered_off = True
 
     def kill_unresumed(self, stall_s):
         """Stalls the destination's VMM, and then kills it unless it has begun to resume the VM."""
@@ -200,12 +209,21 @@ class Move:
         if moment == "log_in_use":
             starts, stops = (self.events("source", name) for name in _OTHER_EVENTS["log"])
             return len(starts) > len(stops) and not self._log_is_failing
+        if moment == "left":
+            return not self._lives("source")
         at_source = moment in ("log_started", "throttled", "paused", "saved")
         return bool(self.events("source" if at_source else "destination", moment))
 
+    def may_reach(self, moment):
+        return not self.is_over_for_the_vm or (moment == "left" and self.has_reached("resumed"))
+
+    def has_said(self, words):
+        return any(words in str(answer) for answer in list(self._answers.values()))
+
     @property
     def is_over_for_the_vm(self):
-        return any(self.events(side, "ended") for side in self.hosts) or self._never_began
+        has_ended = any(self.events(side, "ended") for side in self.hosts)
+        return has_ended or self._never_began or self.is_powered_off
 
     @property
     def _never_began(self):
@@ -233,6 +251,8 @@ class Move:
             waits_for = self.waits_for(side, since_ns)
             return waits_for is None or ("to attach" in waits_for and not self._lives(side))
 
+        if self.is_usurped:
+            return True
         return all(map(is_done, self.hosts)) and not any(map(self._awaits_ending, self.hosts))
 
     def _lives(self, side):

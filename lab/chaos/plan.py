@@ -5,6 +5,7 @@ import random
 
 from .changes import add_changes
 from .schedule import HANDOVER, LOG_POINTS, Episode, Fault, Round, Trip, pass_s_of
+from .supervision import add_supervision
 
 CHANNELS = ("urgent", "bulk", "all")
 SIDES = ("source", "destination")
@@ -123,6 +124,11 @@ def draw_orphaned_episode(seed):
             trip.tripwires["destination"] |= {"load": "none", "loaded": "30ms"}
         plan.faults += _draw_deaths(rng, rng.randrange(len(plan.trips)))
     return add_changes(episode)
+
+
+def draw_supervised_episode(seed):
+    """That seed's episode with fences on storage that fails, second boots, and power-offs."""
+    return add_supervision(draw_episode(seed))
 
 
 def _draw_deaths(rng, vm):

@@ -10,8 +10,8 @@ LOG_POINTS = ("start_log", "collect", "collected")
 class Fault:
     """It comes `after_s` after a moment of the migration of VM number `vm`.
 
-    `at` is "before", "start", an event of the guests, or the end of the fault before: "recovery" if
-    that did harm, and "next" if it was a change.
+    `at` is "before", "start", an event of the guests, "left" once the source's VMM has exited, or
+    the end of the fault before: "recovery" if that did harm, and "next" if it was a change.
     """
 
     do: str
@@ -31,6 +31,8 @@ class Trip:
     cap: dict | None = None  # On postcopy.
     max_rate_gbit: float = 0  # The move's cap at its start.
     orders: dict | None = None  # The first ones of its manager, if the VM has one.
+    is_restarted: bool = False  # A supervisor starts the source's VMM again whenever it exits.
+    reboots_with: str | None = None  # The disk that the source gets before a reboot, afterwards.
 
 
 @dataclass
@@ -52,6 +54,7 @@ class Episode:
     rounds: list
     has_bystanders: bool = False
     has_shortages: bool = False
+    is_supervised: bool = False
     # The keys of a scenario's `packets`, if the links are of that kind.
     packets: dict | None = None
     long_first_pass_s: float | None = None  # None leaves it to the agents.

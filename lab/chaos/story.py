@@ -3,6 +3,8 @@
 import itertools
 import math
 
+from rig.storage import ERRORS
+
 SIDES = ("source", "destination")
 
 
@@ -100,6 +102,26 @@ class Story:
     @property
     def keepers(self):
         return [side for side in SIDES if (self.remains(side) or {}).get("running")]
+
+    def boots(self):
+        """The fresh boots of the VM that were tried."""
+        return select(self._own, "boot")
+
+    @property
+    def power_off(self):
+        return next(iter(select(self._own, "harm", do="power_off")), None)
+
+    @property
+    def was_usurped(self):
+        """The VM was booted on a third host while it was paused, which nothing can prevent."""
+        resumed_ns = min(self.first(side, "resumed") for side in SIDES)
+        boots = select(self._own, "boot", where="elsewhere", is_admitted=True)
+        return any(self.first("source", "saved") < boot["at_ns"] < resumed_ns for boot in boots)
+
+    @property
+    def storage_failed(self):
+        troubles = select(self._own, "harm", do="trouble_storage")
+        return any(trouble["how"] in ERRORS for trouble in troubles)
 
     def vmm_killed_ns(self, side):
         kills = select(self._own, "harm", do="kill_vmm", side=side)

@@ -14,7 +14,9 @@ class Victim:
     """Faults on one host take turns."""
 
     def __init__(self, host, record, seed):
-        self.host, self._record, self._rng = host, record, random.Random(seed)
+        self.host, self._record = host, record
+        # With dice of their own, the departures leave a seed's other damage as it is.
+        self._dice = {".": random.Random(seed), "left": random.Random(f"left {seed}")}
         self._state, self._backup = host.config["state_dir"], host.directory / "backup"
         self._backup.mkdir()
         self.turn = threading.Lock()
@@ -67,14 +69,14 @@ class Victim:
             shutil.rmtree(self._state)
         if disk == "old":
             shutil.copytree(older, self._state)
-        if disk == "damaged":
-            for file in sorted(one for one in self._state.iterdir() if one.is_file()):
-                file.write_bytes(self._damage(bytearray(file.read_bytes())))
+        for folder, rng in self._dice.items() if disk == "damaged" else ():
+            for file in sorted(one for one in (self._state / folder).glob("*") if one.is_file()):
+                file.write_bytes(self._damage(rng, bytearray(file.read_bytes())))
         shutil.rmtree(older)
 
-    def _damage(self, content):
+    def _damage(self, rng, content):
         if not content:
             return content
-        where = self._rng.randrange(len(content))
-        content[where] ^= 1 << self._rng.randrange(8)
-        return self._rng.choice((content, content[:where], bytes(len(content))))
+        where = rng.randrange(len(content))
+        content[where] ^= 1 << rng.randrange(8)
+        return rng.choice((content, content[:where], bytes(len(content))))

@@ -18,10 +18,11 @@ enum class Verb {
   kOn,
   kRelease,
   kSteer,
+  kPowerOff,
   kQuit
 };
-constexpr std::array kVerbNames = {"start", "report", "verify",  "plant", "punch", "refill",
-                                   "miss",  "on",     "release", "steer", "quit"};
+constexpr std::array kVerbNames = {"start", "report", "verify",  "plant", "punch",     "refill",
+                                   "miss",  "on",     "release", "steer", "power_off", "quit"};
 
 struct Answer {
   const char* event = "ok";
@@ -30,7 +31,7 @@ struct Answer {
 };
 
 Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwires,
-                       const Steer& steer) {
+                       const Steer& steer, const std::function<void()>& exit_powered_off) {
   auto text = [&](const char* key) { return command.at(key).get<std::string>(); };
   switch (PF_TRY(parse_name<Verb>(text("do"), kVerbNames))) {
     case Verb::kStart:
@@ -74,6 +75,9 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
                     .max_bytes_per_second = command.value("max_bytes_per_second", uint64_t{})}));
       break;
     }
+    case Verb::kPowerOff:
+      PF_TRY(machine.while_running(exit_powered_off));
+      break;
     case Verb::kQuit:
       return Answer{.quit = true};
   }
@@ -81,9 +85,10 @@ Result<Answer> execute(const json& command, Machine& machine, Tripwires& tripwir
 }
 
 Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwires& tripwires,
-                                 const Steer& steer) {
+                                 const Steer& steer,
+                                 const std::function<void()>& exit_powered_off) {
   try {
-    return execute(json::parse(line), machine, tripwires, steer);
+    return execute(json::parse(line), machine, tripwires, steer, exit_powered_off);
   } catch (const json::exception& error) {
     return fail(Error::Kind::kInvalid, "reading the command: {}", error.what());
   }
@@ -92,8 +97,8 @@ Result<Answer> parse_and_execute(std::string_view line, Machine& machine, Tripwi
 }  // namespace
 
 bool obey(std::string_view line, Machine& machine, Tripwires& tripwires, Console& console,
-          const Steer& steer) {
-  Result<Answer> answer = parse_and_execute(line, machine, tripwires, steer);
+          const Steer& steer, const std::function<void()>& exit_powered_off) {
+  Result<Answer> answer = parse_and_execute(line, machine, tripwires, steer, exit_powered_off);
   if (!answer) answer = Answer{"error", {{"message", answer.error().message}}};
   console.send(answer->event, std::move(answer->fields));
   return !answer->quit;

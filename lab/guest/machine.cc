@@ -34,6 +34,13 @@ void Machine::power_off() {
   board_.gate.shut();
 }
 
+Result<> Machine::while_running(const std::function<void()>& act) {
+  std::lock_guard lock(mutex_);
+  PF_TRY(require_running());
+  act();
+  return {};
+}
+
 Result<> Machine::require_running() const {
   if (stage_ == Stage::kRunning) return {};
   return fail(Error::Kind::kRefused, "this guest is not running the VM; ask the one that is");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -26,6 +27,8 @@ class Machine {
   void boot();
   // Stops the vCPUs, and ends their threads.
   void power_off();
+  // Fails unless this copy runs the VM, which it then does for the length of `act`.
+  Result<> while_running(const std::function<void()>& act);
 
   // Begins a migration's `precopy` phase. pause() does so if nobody has.
   Result<> start_migration();
