@@ -7,8 +7,9 @@ from rig.units import GiB, KiB, MiB
 # far: a round trip of up to 300 ms. narrow: tiny VMs on 20 or 50 Mbit. Those two paths never heal.
 # widows: a small crowd, in most of whose moves the source's VMM dies in the pause.
 # unseen: as widows, and something happens that one of the hosts cannot see.
+# supervised: a crowd with fences on storage that fails, second boots, and guests that power off.
 SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3, widows=6)
-SHAPES |= dict(unseen=0)
+SHAPES |= dict(unseen=0, supervised=0)
 UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
 BIG_SHAPES = ("ranges", "large", "giant")
 FAULTS = dict(
@@ -124,6 +125,19 @@ UNSEEN_AIMS = [
     )
     for more in ([], [], [("widowed", "any", None)])
 ]
+SUPERVISED_AIMS = [
+    *(
+        ("any", [*first, ("resume", "fail_over", None), ("end", last, None)])
+        for first in (
+            [],
+            [("pause", "back_up", None)],
+            *([(moment, "trouble_storage", None)] for moment in ("time", "pause", "load")),
+        )
+        for last in ("restart_vmm", "fail_over")
+    ),
+    (5, [("time", "shut_down", None)]),
+    (0, [("resume", "shut_down", None)]),
+]
 # A restarted destination does not know what is mapped, and so opens every sealed run.
 # What was set aside is then still missing.
 OPENING_AIMS = [
@@ -141,6 +155,10 @@ OPENING_AIMS = [
 def draw_setting(rnd, shape):
     if shape == "unseen":
         return draw_setting(rnd, "widows") | dict(shape=shape)
+    if shape == "supervised":
+        setting = draw_setting(rnd, "crowd") | dict(shape=shape)
+        setting["config"]["launcher"] = False  # It would not know each VM's storage.
+        return setting
     mbit = {
         "crowd": rnd.choice([1000, 2000, 4000]),
         "storm": rnd.choice([400, 1000]),

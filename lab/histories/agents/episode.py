@@ -15,6 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from rig.storage import TROUBLES, Storage
+
 from .draws import BIG_SHAPES, draw_setting, draw_vm
 from .move import COPYING, PATIENCE, REFUSED, Move
 from .world import Host, World, now, until
@@ -37,11 +39,18 @@ class Vm:
             f"{k} {v}" for k, v in self.spec.items() if k != "regions"
         ]
         (world.scratch / f"{name}.spec").write_text("\n".join(lines))
-        world.note("vm", vm=name, **self.spec)
+        self.is_fenced, self.variables = False, {}
+        if setting["shape"] == "supervised":
+            self.storage = Storage(world.scratch / f"storage-{name}", rnd.choice(TROUBLES))
+            if rnd.random() < 0.6:
+                self.is_fenced = True
+                self.variables = self.storage.variables | {"PAGEFERRY_FENCE": self.storage.folder}
+        world.note("vm", vm=name, is_fenced=self.is_fenced, **self.spec)
         world.vms[name] = self
 
     def start(self, host, how, folder=None):
         environment = os.environ | {
+            **self.variables,
             "PAGEFERRY_VM": self.name,
             "PAGEFERRY_VMM_SOCKET": f"{host.home}/vmm",
         }
@@ -172,6 +181,7 @@ class Vm:
             self.guest = self.start(host, "boot")
             refusal = self.guest.has("refused")
             if refusal and "--not-running-elsewhere" in refusal["reason"]:
+                self.world.note("word_needed", move=move.number, host=host.name, g=self.guest.pid)
                 host.ask("abandon", self.name, "--not-running-elsewhere")
             return not refusal
 

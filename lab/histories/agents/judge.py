@@ -71,6 +71,7 @@ RESTARTS = {
     "widow_unheard",
     "outlive_a_retry",
     "boot_unseen",
+    "restart_vmm",
     "leave_a_copy_behind",
 }
 CUTS = {"cut", "reset", "loss", "damage", "outage", "one_channel", "abandon_in_a_cut"}
@@ -80,11 +81,11 @@ STOPS = {"stop", "long_stop", "late_order", "kill_vmm_behind_stopped_agent"}
 VMM_STOPS = {"stop_vmm", "restart_behind_stopped_vmm", "lose_as_it_is_to_stay", "outlive_a_retry"}
 VMM_STOPS |= {"cancel_and_die", "leave_a_copy_behind"}
 STALLS = RESTARTS | CUTS | STOPS | {"stop_vmm", "slow_link", "kill_vmm", "long_path", "crawl"}
-STALLS |= {"widow_and_lose_the_other", "lose_as_it_is_to_stay", "cancel_and_die"}
+STALLS |= {"widow_and_lose_the_other", "lose_as_it_is_to_stay", "cancel_and_die", "trouble_storage"}
 # How long an agent is given to act on what it has been told, on a busy machine.
 MOMENT_S = 0.5
 # In the reason of a source that has had to work the ending out again, or cannot.
-NO_RECORD = re.compile("this host ha[sd] no record of")
+NO_RECORD = re.compile("this host ha[sd] no record of|this host's disk has missed the end")
 WAITS = {
     "begins": 48,
     "boots_afresh": 48,
@@ -187,6 +188,7 @@ class Move:
             for e in self.said
             if re.match(r"steer \d", e["line"])
         ]
+        self.powered_off = first(self.here + self.there, what="power_off", runs=1)
         self.lied = bool(self.taken_over and self.stayed)
 
     def ordered(self, word):
@@ -289,6 +291,9 @@ class Judge:
                 self.fate,
                 self.only_copy,
                 self.afterlife,
+                self.second_boots,
+                self.words,
+                self.power_off,
                 self.small_packets,
                 self.stale_orders,
                 self.callbacks,
@@ -579,6 +584,7 @@ class Judge:
                 has_timed_out and "timeout",
                 m.failed_callbacks & {"pause", "save", "load"} and "a callback failed",
                 "hangup" in m.kinds and "hangup",
+                "trouble_storage" in m.kinds and "the fence of" in reason and "storage",
                 "--max-postcopy" in m.options and re.search("cap|deadline", reason) and "cap",
                 m.managed and self.lacked_a_log(m, reason) and "no log",
                 re.search("too few huge pages|there is no room", reason)
@@ -704,6 +710,75 @@ class Judge:
                     f"{host} said LOST ({said['reason']}), and then that copy was started",
                 )
 
+    def second_boots(self, m):
+        """Once a boot has got in, the old copy is not running, and never runs again."""
+        for e in self.r.by_move[m.number]:
+            if e["e"] != "second_boot":
+                continue
+            admitted = when(first(self.r.vmm[e["g"]], what="attached"))
+            self.tally["second boots " + ("refused" if admitted == INF else "admitted")] += 1
+            resumes = [r for r in m.here + m.there if r["what"] == "call" and r["name"] == "resume"]
+            ran = [r["g"] for r in resumes if admitted < max(r["t"], self.stopped_running(r["g"]))]
+            self.hold(11, not ran, m, f"a boot got in on {e['host']}, beside or before {ran}")
+
+    def stopped_running(self, g):
+        discarded = when(first(self.r.vmm[g], what="ended", ending="discarded"))
+        return min(discarded, self.r.gone(g), self.r.ended_by_us.get(g, INF))
+
+    def words(self, m):
+        """Only a VM without a fence or a manager needs an operator's word, on a host that it has
+        left, and only if a host on its way could not rule it out, then or at an earlier boot."""
+        vm = first(self.r.of["vm"], vm=m.vm)
+        for e in (e for e in self.r.by_move[m.number] if e["e"] == "word_needed"):
+            self.tally["operators' words"] += 1
+            its = [x for x in self.r.moves if x.vm == m.vm and x.began < e["t"]]
+            left = max((x.began for x in its if x.source == e["host"]), default=INF)
+            way = [x for x in its if x.began >= left]
+            boots = [
+                (events[0]["t"], refusal["t"])
+                for events in self.r.vmm.values()
+                if first(events, what="hello", vm=m.vm, host=e["host"], incoming=0)
+                and (refusal := first(events, what="refused"))
+                and left < refusal["t"] < e["t"]
+                and "--not-running-elsewhere" in refusal["reason"]
+            ]
+            is_needed = boots and self.was_in_doubt(way, *min(boots))
+            self.hold(
+                48,
+                is_needed and not (vm.get("is_fenced") or m.managed),
+                m,
+                f"{e['host']} wanted an operator's word for no reason: "
+                f"{first(self.r.vmm[e['g']], what='refused')['reason']}",
+            )
+
+    def was_in_doubt(self, way, since, until):
+        """A host of those moves was out of reach, had one open, or had a VMM with the VM."""
+        hosts = {host for m in way for host in m.seen}
+        # A new agent waits so long for its VMMs.
+        if self.r.faults_on(hosts, since - 1, until, STALLS):
+            return True
+        for m in way:
+            if m.ran and m.ran["t"] < until and since < self.r.gone(m.ran["g"]) + MOMENT_S:
+                return True
+            for seen in m.seen.values():
+                shown = [s for s in seen if s["t0"] < since + 2 and not s["watch"]]
+                if shown and shown[-1]["phase"] != "PHASE_ENDED":
+                    return True
+        return False
+
+    def power_off(self, m):
+        """An agent that is down just then cannot know, and an operator may give any VM up."""
+        if not m.powered_off:
+            return
+        self.tally["power-offs"] += 1
+        at = m.powered_off["t"]
+        if self.was_given_up(m) or any(self.r.restarts(host, m.began, m.over) for host in m.seen):
+            return
+        for host in (m.source, m.to):
+            lost = first(m.seen[host], outcome="OUTCOME_LOST")
+            text = f"{host} says LOST of a guest that powered off: {lost and lost['reason']}"
+            self.hold(40, not lost or self.r.was_down(host, at, at), m, text)
+
     def was_under_way(self, m, host, said):
         """An operator has called the destination gone, which had yet to act on the handover."""
         loaded = first(m.there, g=m.ran["g"], what="return", name="load", failed=0)
@@ -744,14 +819,27 @@ class Judge:
         return float(text[:-2]) / 1000 if text.endswith("ms") else float(text[:-1])
 
     def has_timed_out(self, m, by=INF):
-        """The reason says so, and faults took half of that time. A busy machine may take 3 s."""
+        """The reason says so, and the record shows where half of that time went."""
         reason = m.reason() if m.last_word(m.source) else "gave up waiting"
         if not re.search("gave up waiting|handover took over", reason):
             return False
         timeout = self.timeout_s("pause" if "handover took over" in reason else "peer")
         stalled = sum(min(f["until"], m.over) - f["t"] for f in m.faults if f["kind"] in STALLS)
-        has_passed = min(when(m.stayed), m.over, by) - m.began > timeout
-        return has_passed and (timeout <= 3 or stalled > timeout / 2)
+        ended = min(when(m.stayed), m.over, by)
+        stalled += sum(e["seconds"] for e in self.r.of["lag"] if m.began < e["t"] < ended + 0.1)
+        if "handover took over" in reason:
+            stalled += self.work_of_the_pause(m)
+        return ended - m.began > timeout and stalled > timeout / 2
+
+    def work_of_the_pause(self, m):
+        """The seconds that its callbacks took, and that the link needs for its state."""
+        steps = [e for e in m.here + m.there if e.get("name") in ("pause", "save", "load")]
+        seconds = 0
+        for call in (e for e in steps if e["what"] == "call"):
+            returned = when(first(steps, what="return", g=call["g"], name=call["name"]))
+            seconds += min(returned, m.over) - call["t"]
+        state_bits, link = 8 * first(self.r.of["vm"], vm=m.vm)["state_bytes"], self.r.episode
+        return seconds + state_bits / link["mbit"] / 1e6 + 4 * link["delay_ms"] / 1000
 
     def callbacks(self, m):
         def spell(events):
@@ -1081,9 +1169,16 @@ class Judge:
 
     def lost_its_ledger(self, m, host, t, reason):
         """A manager's move is unknown to a restarted agent that has neither ledger nor ending."""
-        vmms = [m.g] if host == m.source else m.arriving
-        if not m.managed or not self.r.restarts(host, m.began, t):
+        if not m.managed or not (restarts := self.r.restarts(host, m.began, t)):
             return False
+        # One that was started afterwards has no ledger until it has begun to load the VM.
+        holders = [
+            g
+            for g in m.arriving
+            if self.r.vmm[g][0]["t"] < restarts[-1]["t"]
+            or when(first(m.there, g=g, what="call", name="load")) < t
+        ]
+        vmms = [m.g] if host == m.source else holders
         has_gone = all(min(self.r.gone(g), self.r.ended_by_us.get(g, INF)) < t for g in vmms)
         if has_gone and any(self.r.went_unnoticed(g, host, t) for g in vmms):
             return True

@@ -12,7 +12,8 @@ import time
 
 from rig import keepers
 
-from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS, UNSEEN_AIMS, WIDOW_AIMS
+from . import supervisor
+from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS, SUPERVISED_AIMS, UNSEEN_AIMS, WIDOW_AIMS
 from .world import last_json, now, until
 
 ENDLESS = 1_000_000
@@ -23,6 +24,7 @@ REFUSED, COPYING, OFFERED = 1, 2, 3
 OF_BOTH_HOSTS = """kill_both cut reset loss damage outage abandon_in_a_cut small_packets
     widow_in_a_cut widow_and_lose_the_other lose_both_in_a_cut widow_and_abandon
     lose_as_it_is_to_stay outlive_a_retry cancel_and_die leave_a_copy_behind""".split()
+OF_BOTH_HOSTS += supervisor.FAULTS
 
 
 class Move:
@@ -59,6 +61,8 @@ class Move:
             passes, self.aims = rnd.choice(WIDOW_AIMS)
         if vm.setting["shape"] == "unseen" and not opens:
             passes, self.aims = rnd.choice(UNSEEN_AIMS)
+        if vm.setting["shape"] == "supervised":
+            passes, self.aims = rnd.choice(SUPERVISED_AIMS)
         self.passes = self.passes if passes == "any" else passes
         self.options = ["--precopy-passes", self.passes] if self.passes is not None else []
         for chance, more in (
@@ -584,6 +588,7 @@ class Move:
         drawn = rnd.choices(
             order, weights, k=rnd.choice([0, 0, 1] if self.aims else [1, 1, 2, 2, 3, 4, 6])
         )
+        drawn *= setting["harm"] > 0
         plan = [
             (moment, rnd.choices([*FAULTS], FAULTS.values())[0] if kind == "any" else kind, side)
             for moment, kind, side in self.aims + [(moment, "any", None) for moment in drawn]
@@ -718,6 +723,8 @@ class Move:
             elif kind == "outlive_a_retry":
                 if guest and not self.managed and not self.is_decided():
                     self.outlive_a_retry(guest, rnd)
+            elif kind in supervisor.FAULTS:
+                supervisor.FAULTS[kind](self, rnd, gap)
             elif kind == "boot_unseen":
                 self.boot_unseen(rnd)
             elif kind == "cancel_and_die":

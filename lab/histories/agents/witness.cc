@@ -600,6 +600,11 @@ bool obey(const char* line) {
     usleep(100000);
     leave(0);
   }
+  if (command == "power_off") {
+    std::lock_guard lock(run_mutex);
+    tell("power_off", "'runs':%d", should_run.load());
+    if (should_run) pageferry_note_shutdown(vm, 1), leave(0);
+  }
   // For the self-test.
   if (command == "hide") blocks_to_hide = 1000;
   if (command == "flip") address(blocks / 3)[77] ^= 4;

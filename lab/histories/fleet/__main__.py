@@ -230,8 +230,8 @@ class Faults:
             self._snapshots.append(file)
         host = dice.choice(self.cell.hosts)
         with contextlib.suppress(OSError):
-            files = filter(Path.is_file, host.host.config["state_dir"].iterdir())
-            self._old_disks[host] = {file.name: file.read_bytes() for file in files}
+            files = filter(Path.is_file, host.host.config["state_dir"].rglob("*"))
+            self._old_disks[host] = {file: file.read_bytes() for file in files}
 
     def _planner(self, dice):
         return next(filter(Planner.is_active, self.cell.planners), dice.choice(self.cell.planners))
@@ -363,21 +363,25 @@ class Faults:
             self._kill(host.host)
             shutil.rmtree(state := host.host.config["state_dir"])
             state.mkdir(mode=0o700)
-            for name, content in self._old_disks.get(host, {}).items():
-                (state / name).write_bytes(content)
+            for file, content in self._old_disks.get(host, {}).items():
+                file.parent.mkdir(exist_ok=True)
+                file.write_bytes(content)
             host.host.start()
         return dict(host=host.name)
 
 
-def boot_afresh(host, vm):
-    """As an operator does who has seen that it runs nowhere."""
+def boot_afresh(cell, host, vm):
+    """It runs nowhere, and all agents answer. So only an open move can call for a word."""
+    is_in_doubt = any(
+        m.vm == vm and not m.outcome for it in cell.hosts for m in it.host.migrations()
+    )
     try:
-        host.vmms.boot(vm, "12MiB")
+        host.vmms.boot_afresh(vm, "12MiB")
     except RigError as refusal:
-        if "--not-running-elsewhere" not in str(refusal):
+        if not (is_in_doubt and "--not-running-elsewhere" in str(refusal).splitlines()[-1]):
             raise
         host.host.forget_departure(vm)
-        host.vmms.boot(vm, "12MiB")
+        host.vmms.boot_afresh(vm, "12MiB")
 
 
 def lose_a_vm(cell, dice):
@@ -410,8 +414,7 @@ def lose_a_vm(cell, dice):
         host.reboot() if reboots else host.host.start()
     time.sleep(dice.choice([0, 6]))
     if afresh and not any(move.vm in host.vmms.needed() for host in cell.hosts):
-        (cell.rig.truths / move.vm).unlink()
-        boot_afresh(afresh, move.vm)
+        boot_afresh(cell, afresh, move.vm)
     source.host.set_max_rate(0)
     time.sleep(3)
     answer = cell.order(f"drain {source.name} --deadline 15s")
