@@ -68,5 +68,6 @@ def run(rig, options):
 
     record = operator.record + faults.record
     record += [entry for machine in machines for entry in machine.testify(BIG_VM)]
+    record += [machine.start_what_has_left() for machine in machines]
     (rig.directory / "record.log").write_text("".join(json.dumps(e) + "\n" for e in record))
     return promises.report(record)

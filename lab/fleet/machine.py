@@ -9,7 +9,7 @@ import threading
 import time
 import uuid
 
-from rig import Endpoint
+from rig import Endpoint, RigError
 from rig.disk import on_a_full_disk
 from rig.units import parse_size
 
@@ -137,6 +137,21 @@ class Machine:
             self._boot_id.write_text(str(uuid.uuid4()))
             self.host.start()
             self._note("up")
+
+    def start_what_has_left(self):
+        """Reboots as far as its own VMs allow, and starts a VM that it has sent away, as a
+        supervisor would. Returns an entry for the record."""
+        left = {e["vm"] for e in self.record if e["event"] == "moved"} - set(self.vmms.needed())
+        entry = dict(event="second boot", host=self.name, vm=min(left, default=None), refusal="")
+        if left:
+            self.host.stop()
+            shutil.rmtree(f"{self.host.vmm_socket}.left", ignore_errors=True)
+            self.host.start()
+            try:
+                self.vmms.boot_afresh(entry["vm"], "2MiB")
+            except RigError as refusal:
+                entry["refusal"] = str(refusal).splitlines()[-1]
+        return entry | {"time": time.time()}
 
     def start_reboot_agent(self, reboot_s):
         """Keeps asking for a turn, takes the first 2xx for permission, and reboots once."""

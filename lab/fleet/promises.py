@@ -33,6 +33,9 @@ def no_vm_runs_twice(story):
     for (vm, a, start, end), (other, b, begin, until) in itertools.combinations(story.runs(), 2):
         if vm == other and min(end, until) - max(start, begin) > SKEW_S:
             yield f"{vm} ran on {a} and on {b}"
+    for boot in story.of("second boot"):
+        if boot.vm and "would run twice" not in boot.refusal:
+            yield f"{boot.host} did not refuse to boot {boot.vm}, which had left it: {boot.refusal}"
 
 
 @promise

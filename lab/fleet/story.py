@@ -8,6 +8,7 @@ Each entry has `event` and a wall `time`. Those that took a while also have `sen
     migration           what an agent remembers of a move off its host
     fleetlock, command  a request and its answer
     reboot, up          a host took its grant; it is back
+    second boot         in the end a host started a VM that had left it, if any, and its refusal
     no etcd             all members were down
 """
 

@@ -102,6 +102,11 @@ class Vmms:
             raise process.failure("did not boot")
         self._note("booted", vm=name, bytes=parse_size(memory))
 
+    def boot_afresh(self, name, memory):
+        """With new memory, whatever an earlier VM of that name has written."""
+        (self._rig.truths / name).unlink(missing_ok=True)
+        self.boot(name, memory)
+
     def needed(self):
         return {vmm.name: vmm for vmm in self._all if vmm.is_needed}
 

@@ -13,7 +13,7 @@ from qemu import Client
 from rig import Rig, RigError
 from rig.units import MiB
 
-from . import EMULATOR, NATIVE, Cloud, LoadedDomain, VirshError
+from . import EMULATOR, NATIVE, Cloud, LoadedDomain, VirshError, last_move
 from .attempt import Attempt
 from .change import NO_CAPS, with_changes
 from .cloud import PATIENCE
@@ -138,6 +138,9 @@ def run(
         try:
             with Chaos(memory, native, logs, is_patient, tally) as chaos:
                 chaos.shuttle(tries, moves)
+                if not native:
+                    hosts = sorted(chaos.hosts, key=lambda host: not host.qemu(chaos.domain.name))
+                    last_move.play(chaos.domain, *hosts)
             break
         except RigError as error:
             if not go_on:

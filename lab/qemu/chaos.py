@@ -8,7 +8,7 @@ import time
 
 from rig import Rig
 
-from . import FAULTS, Client, Guest, Shuttle, Site, versions
+from . import FAULTS, Client, Guest, Shuttle, Site, last_moves, versions
 from .overlap import Overlap
 
 # Slow enough that precopy and postcopy each last a second or so.
@@ -67,6 +67,7 @@ def run(moves, seed, page_size, qemu, keep_logs, overlaps):
                 story = f"{fault} in {phase}: {migration.outcome} in {migration.total_s:.1f} s"
                 story += f", by {migration.tracking}" * bool(migration.tracking)
                 print(f"{completed:3}  on {shuttle.source.name:5}  {story}", flush=True)
+        last_moves.play(site, shuttle, random.Random(f"last moves {seed}"))
 
     print(f"All {earlier_writes + client.writes:,} acknowledged writes were there.")
     print(
