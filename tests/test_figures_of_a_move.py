@@ -33,10 +33,11 @@ def test_a_move_counts_once_though_an_attempt_was_abandoned(rig, a):
         kill_both(move)
         await_the_failure(move)
         wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the abandon")
-        assert counted(b) == {"unknown": 1}
+        assert counted(b) == {}
         assert_another_vmm_takes_it(move)
         wait_until(lambda: b.log.read_text().count("migration ended") == 2, "the second record")
-        assert counted(b) == {"unknown": 1}  # A counter never falls.
+        assert counted(b) == {"completed": 1}
+        assert scrape(b, r"^pageferry_migrations_unknown_total\S+ (\d+)$") == ["1"]
 
 
 def test_a_move_counts_though_its_source_has_lost_the_ledger(rig, b):

@@ -44,6 +44,10 @@ bool is_unsettled(const v1::Migration& record) {
          record.outcome() == v1::OUTCOME_LOST || record.outcome() == v1::OUTCOME_UNKNOWN;
 }
 
+std::pair<std::string, bool> news_of(const v1::Migration& closed) {
+  return {closed.id(), as_shown(closed).outcome() == v1::OUTCOME_UNKNOWN};
+}
+
 Result<v1::Migration> read_record(const fs::path& file) {
   v1::Migration record;
   PF_TRY(state_file::read(file, record));
@@ -110,7 +114,7 @@ Result<> History::amend(const std::string& id, const std::function<bool(v1::Migr
 }
 
 void History::tell_if_ended(const v1::Migration& record) {
-  if (is_closed(record) && ever_ended_.insert(record.id()).second) on_ending_(as_shown(record));
+  if (is_closed(record) && told_.insert(news_of(record)).second) on_ending_(as_shown(record));
 }
 
 bool History::has_amended(std::string_view id) const {
@@ -282,7 +286,7 @@ void History::load() {
   }
   unwritten_ = shown_.recall(records_);
   for (const auto& [id, record] : records_) {
-    if (is_closed(record)) ever_ended_.insert(id);
+    if (is_closed(record)) told_.insert(news_of(record));
     last_number_ = std::max(last_number_, place_of(record));
   }
 }
@@ -325,7 +329,7 @@ std::optional<std::string> History::take_surplus() {
   };
   std::string id = (*std::ranges::min_element(ended, {}, worth))->id();
   records_.erase(id);
-  ever_ended_.erase(id);
+  for (bool is_unknown : {false, true}) told_.erase({id, is_unknown});
   return id;
 }
 

@@ -30,7 +30,8 @@ class History {
   // Each takes about a MiB, and is of use only while someone still wonders about that migration.
   static constexpr size_t kKeptTraces = 50;
 
-  // Hears once of each migration, just before its first outcome can be read. It must not call back.
+  // Hears of each migration's first ending and of its first `unknown`, which is none, just before
+  // that can be read. It must not call back.
   using OnEnding = std::function<void(const v1::Migration& ended)>;
 
   // Never fails: a damaged file or an unusable directory is logged, and counts as forgotten.
@@ -120,7 +121,8 @@ class History {
   mutable CheckedMutex mutex_;
   std::map<std::string, v1::Migration, std::less<>> records_ PF_GUARDED_BY(mutex_);
   std::set<std::string, std::less<>> amending_ PF_GUARDED_BY(mutex_);
-  std::set<std::string> ever_ended_ PF_GUARDED_BY(mutex_);
+  // What on_ending_ has heard of: an id, and whether that was `unknown`.
+  std::set<std::pair<std::string, bool>> told_ PF_GUARDED_BY(mutex_);
   uint64_t last_number_ PF_GUARDED_BY(mutex_) = 0;
   std::set<std::string> unwritten_ PF_GUARDED_BY(disk_mutex_);  // Ids whose last write failed.
 

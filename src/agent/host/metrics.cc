@@ -34,6 +34,8 @@ std::string_view page_label(uint64_t page_bytes, bool lent) {
 
 Metrics::Metrics()
     : endings_(add_counters("pageferry_migrations_total", "Migrations that have ended.")),
+      unknown_(add_counters("pageferry_migrations_unknown_total",
+                            "Migrations of which this host could not tell how they ended.")),
       not_carried_(add_counters("pageferry_migrations_not_carried_total",
                                 "Those of libvirt's domains that pageferry has not carried.")),
       transferred_(add_counters("pageferry_transferred_bytes_total",
@@ -145,9 +147,10 @@ void Metrics::count_link_use(const LinkUse& use) {
 }
 
 void Metrics::count_ending(const v1::Migration& ended) {
-  endings_
-      .Add({{"role", word_of(v1::Role_Name(ended.role()))},
-            {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
+  const std::string role = word_of(v1::Role_Name(ended.role()));
+  // The ending may yet become known, and a counter cannot fall.
+  if (ended.outcome() == v1::OUTCOME_UNKNOWN) return unknown_.Add({{"role", role}}).Increment();
+  endings_.Add({{"role", role}, {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
       .Increment();
   if (ended.mover() != v1::MOVER_PAGEFERRY)
     return not_carried_.Add({{"mover", word_of(v1::Mover_Name(ended.mover()))}}).Increment();

@@ -40,6 +40,7 @@ class Metrics {
   Synchronized<LinkUse> link_use_;  // As far as it has been counted.
   prometheus::Registry registry_;
   Counters& endings_;
+  Counters& unknown_;
   Counters& not_carried_;
   Counters& transferred_;
   Counters& saved_;
