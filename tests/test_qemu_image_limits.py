@@ -6,7 +6,6 @@ import shutil
 
 import pytest
 from counting import Counting
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 from test_qemu_disks import drive, holds_the_write, image, move
@@ -36,6 +35,7 @@ def large_base(rig):
 REMAKES = {
     "copied": ["cp"],
     "converted": "qemu-img convert -O qcow2".split(),
+    "with other clusters": "qemu-img convert -O qcow2 -o cluster_size=4k".split(),
     "compressed": "qemu-img convert -c -O qcow2".split(),
 }
 
@@ -69,6 +69,20 @@ def test_but_not_onto_one_that_is_nearly_the_same(rig, a, b, change, why):
     assert_stays(a, b, leaving, why)
 
 
+@pytest.mark.parametrize("kind", ["qcow2", "raw"])
+@pytest.mark.parametrize("time", [1, 2], ids=["the same time", "another"])
+def test_nor_onto_a_hosts_own_that_differs_in_any_one_byte(rig, a, b, kind, time):
+    top, options = overlay(rig, master := large_base(rig)), []
+    for base in rig.directory / "one", (other := rig.directory / "other"):
+        run("qemu-img", "convert", "-O", kind, master, base)
+        os.utime(base, (1, 1))
+        options.append(drive(f"{top},backing.driver={kind},backing.file.filename={base}"))
+    run("qemu-io", "-f", kind, "-c", "write -P 1 1048640k 1", other)
+    os.utime(other, (time, time))
+    leaving, _ = pair(rig, a, b, QEMU, *options)
+    assert_stays(a, b, leaving, NO_COPY)
+
+
 def test_nor_onto_another_build_of_a_compressed_base(rig, a, b):
     master, base, other = large_base(rig), rig.directory / "one", rig.directory / "other"
     run(*REMAKES["compressed"], master, base)
@@ -98,7 +112,6 @@ def test_a_vm_stays_while_the_name_of_a_data_file_stands_for_another(rig, a, b, 
     assert move(a, b) == "completed" and holds_the_write(arriving)
 
 
-@known_issue("a host's own base in another format is refused")
 def test_a_vm_moves_onto_a_raw_conversion_of_its_base(rig, a, b):
     top, other = overlay(rig, base := large_base(rig)), rig.directory / "other"
     run("qemu-img", "convert", "-O", "raw", base, other)
@@ -110,6 +123,4 @@ def test_a_vm_moves_onto_a_raw_conversion_of_its_base(rig, a, b):
         drive(top),
         drive(f"{top},backing.driver=raw,backing.file.filename={other}"),
     )
-    ended = a.wait(a.migrate("db1", b).id)
-    with the_known_issue():
-        assert ended.outcome == "completed"
+    assert move(a, b) == "completed"

@@ -18,7 +18,7 @@ void disk_fields(auto& disk, auto io) {
 void image_fields(auto& image, auto io) {
   io(std::quoted(image.name), std::quoted(image.backing_name), image.is_writable, image.is_replaced,
      image.inode, image.file_bytes, image.modified_ns, image.digest, image.data_digest,
-     image.is_compressed);
+     image.is_being_read);
 }
 
 std::string chain_of(const DiskTraits& disk) {
@@ -32,16 +32,20 @@ bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
   if (here.is_writable && here.inode == there.inode) return true;
   if (here.file_bytes != there.file_bytes || here.modified_ns != there.modified_ns) return false;
   if (here.is_writable) return !here.is_replaced;
-  return here.inode == there.inode || (here.digest != 0 && here.digest == there.digest);
+  if (here.data_digest != 0 && there.data_digest != 0) return here.data_digest == there.data_digest;
+  return here.inode == there.inode || (here.digest != 0 && here.digest == there.digest &&
+                                       !here.is_being_read && !there.is_being_read);
 }
 
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0 || there.inode == 0) return true;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
-  // The length of a compressed image shows nearly any edit, which samples do not.
-  if (here.data_digest != 0 && there.data_digest != 0 &&
-      !(here.is_compressed && there.is_compressed))
-    return here.data_digest == there.data_digest;
+  if (!here.is_writable) {
+    if (here.is_being_read || there.is_being_read) return false;
+    if (here.data_digest != 0 && there.data_digest != 0)
+      return here.data_digest == there.data_digest;
+    if (here.inode != there.inode) return false;  // Or else a cache may show another time.
+  }
   return here.file_bytes == there.file_bytes &&
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
 }
@@ -106,9 +110,15 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
     }
     bool may_change = here.is_writable && !source.is_at_rest;
     if (source.is_copied || may_change || may_be_copy(here, there)) continue;
+    if (here.is_being_read || there.is_being_read) {
+      if (!source.is_at_rest) continue;
+      return fail(kRefused,
+                  "QEMU is still reading {}, to compare it with the other host's. Try again soon",
+                  here.is_being_read ? here.name : there.name);
+    }
     return fail(kRefused,
                 "an image at the destination is neither the VM's file nor an exact copy: {}. Give "
-                "it the source's {}",
+                "it the source's {}, as by `cp -p`",
                 there.name, here.name);
   }
   return {};

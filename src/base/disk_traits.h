@@ -20,9 +20,9 @@ struct ImageTraits {
   uint64_t inode = 0;
   uint64_t file_bytes = 0;
   int64_t modified_ns = 0;
-  uint64_t digest = 0;       // Of samples of its bytes. It is also 0 if they have not been read.
-  uint64_t data_digest = 0;  // The same of what a guest reads from a read-only qcow2.
-  bool is_compressed = false;
+  uint64_t digest = 0;         // Of samples of its bytes. It is also 0 if they have not been read.
+  uint64_t data_digest = 0;    // The same of all that a guest reads from a read-only one.
+  bool is_being_read = false;  // For that.
 
   bool operator==(const ImageTraits&) const = default;
 };

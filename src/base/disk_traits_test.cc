@@ -64,9 +64,25 @@ TEST_F(SameDisk, HasTheBaseThatItsHeaderNowNamesThoughThatIsNoFile) {
   EXPECT_FALSE(fits());
 }
 
+TEST_F(SameDisk, HasNoOtherBaseUntilAllOfBothHasBeenRead) {
+  ImageTraits &here = source.images[1], &there = destination.images[1];
+  ++there.inode;
+  ++there.modified_ns;
+  EXPECT_FALSE(fits());
+  there.data_digest = 9;
+  here.is_being_read = true;
+  EXPECT_FALSE(fits());
+  source.is_at_rest = false;
+  EXPECT_TRUE(fits());
+  here.is_being_read = false;
+  here.data_digest = 8;
+  EXPECT_FALSE(fits());
+}
+
 TEST_F(SameDisk, HasNoReplacedBaseThoughTheSamplesAgree) {
   ++destination.images[1].inode;
   ++destination.images[1].modified_ns;
+  source.images[1].data_digest = destination.images[1].data_digest = 9;
   EXPECT_TRUE(fits());
   source.images[1].is_replaced = true;
   EXPECT_FALSE(fits());

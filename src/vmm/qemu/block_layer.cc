@@ -217,7 +217,8 @@ Result<Image> image_of(BlockDriverState* node) {
   Image image{.traits = {.name = file_of(node),
                          .backing_name = backing_name.data(),
                          .is_writable = (qemu().flags(node) & kWritable) != 0},
-              .is_qcow2 = driver_of(node) == "qcow2"};
+              .kind = {.is_qcow2 = driver_of(node) == "qcow2",
+                       .has_base = qemu().backing_child(node) != nullptr}};
   if (int fd = descriptor_of(node); fd >= 0) {
     image.file = Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
     if (!image.file) return fail_errno("copying QEMU's descriptor of {}", image.traits.name);
@@ -332,7 +333,8 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     if (drive.address.empty()) drive.address = device;
     drive.traits.is_raw =
         driver_of(chain[0]->node) == "raw" || storage_of(chain[0]->node) == chain[0]->node;
-    drive.traits.is_copied = is_mirrored(backend);
+    drive.traits.is_copied =
+        awaits_vm() ? has_another_writer(chain[0]->node) : is_mirrored(backend);
     drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
     PF_TRY(add_parts(drive, chain, found));
     found.push_back(std::move(drive));

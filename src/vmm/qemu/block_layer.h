@@ -6,6 +6,7 @@
 #include "base/disk_traits.h"
 #include "os/fd.h"
 #include "vmm/qemu/exports.h"
+#include "vmm/qemu/image_digest.h"
 
 // QEMU's disks, reached by its own functions. Its monitor cannot read a disk or tell which file is
 // open, and `query-named-block-nodes` crashes at the filter of a job that has yet to be dismissed.
@@ -25,7 +26,7 @@ std::vector<Node> nodes();
 struct Image {
   ImageTraits traits;  // As far as QEMU knows them.
   Fd file;             // A copy of QEMU's descriptor, if it is a file or a device.
-  bool is_qcow2 = false;
+  ImageKind kind;
 };
 
 // One of the guest's, with a medium. Each further file of an image, such as a qcow2's data file,

@@ -4,10 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
-
 #include "base/units.h"
+#include "os/wait.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -20,7 +18,7 @@ int64_t time_of(const struct stat& file) {
   return file.st_mtim.tv_sec * (1s / 1ns) + file.st_mtim.tv_nsec;
 }
 
-DiskSurvey::Version version_of(const struct stat& file) {
+FileVersion version_of(const struct stat& file) {
   return {file.st_dev, file.st_ino, file.st_size, time_of(file)};
 }
 
@@ -45,20 +43,18 @@ void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
   if (!successor || ::fstat(successor.get(), &named) != 0) return;
 
   auto has_same_data = [&] {
-    auto digest_of = [&](const Fd& file, const struct stat& status, Coverage coverage) {
-      uint64_t digest = image.is_qcow2 ? digest_of_qcow2(file, coverage).value : 0;
-      return digest != 0 ? digest : digest_of_file(file, status.st_size, coverage);
+    auto digest_of = [&](const Fd& file) {
+      return digest_of_data(file, image.kind, [](uint64_t) { return true; });
     };
-    return std::ranges::all_of(
-        std::array{Coverage::kSamples, Coverage::kWhole}, [&](auto coverage) {
-          uint64_t digest = digest_of(image.file, opened, coverage);
-          return digest != 0 && digest == digest_of(successor, named, coverage);
-        });
+    const uint64_t digest = digest_of(successor);
+    if (digest == 0 || digest != digest_of(image.file)) return false;
+    bases_.note(image.traits.name, version_of(named), digest);
+    return true;
   };
   std::scoped_lock lock(comparing_);
   std::pair both(version_of(opened), version_of(named));
-  if (may_read && !equals_.contains(both) && has_same_data()) equals_.insert(both);
-  if (equals_.contains(both)) image.file = std::move(successor);
+  if (may_read && !are_equal_.contains(both)) are_equal_[both] = has_same_data();
+  if (are_equal_.contains(both) && are_equal_[both]) image.file = std::move(successor);
 }
 
 Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) {
@@ -82,14 +78,14 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
     if (digests.version != version_of(opened)) digests = {version_of(opened)};
     Sampling needed = traits.is_writable ? Sampling::kAll : Sampling::kReadOnly;
     if (digests.of_file == 0 && sampling >= needed) {
-      digests.of_file = digest_of_file(image.file, traits.file_bytes, Coverage::kSamples);
-      if (image.is_qcow2 && !traits.is_writable)
-        digests.of_data = digest_of_qcow2(image.file, Coverage::kSamples);
+      digests.of_file = digest_of_samples(image.file, traits.file_bytes);
       digests_.with([&](auto& known) { known[traits.name] = digests; });
     }
     traits.digest = digests.of_file;
-    traits.data_digest = digests.of_data.value;
-    traits.is_compressed = digests.of_data.is_compressed;
+    if (!traits.is_writable) {
+      if (sampling >= needed) bases_.begin(image, digests.version);
+      bases_.tell(traits, digests.version);
+    }
   }
   return !is_removed && !traits.is_replaced;
 }
@@ -99,7 +95,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   bool is_waiting = false;
   {
     BigLock lock(qemu_);
-    is_waiting = block_layer::awaits_vm();
+    awaits_vm_ = is_waiting = block_layer::awaits_vm();
     PF_TRY(is_waiting ? block_layer::check_readable() : block_layer::check_can_let_go());
     drives = PF_TRY(block_layer::drives(qemu_));
   }
@@ -121,7 +117,32 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   return disks;
 }
 
+void DiskSurvey::read_ahead() {
+  Result<std::vector<block_layer::Drive>> drives;
+  {
+    BigLock lock(qemu_);
+    drives = block_layer::drives(qemu_);
+  }
+  if (!drives) return;
+  for (const block_layer::Drive& drive : *drives) {
+    for (const block_layer::Image& image : drive.images) {
+      struct stat file{};
+      if (!drive.is_flash && !image.traits.is_writable && ::fstat(image.file.get(), &file) == 0 &&
+          S_ISREG(file.st_mode))
+        bases_.begin(image, version_of(file));
+    }
+  }
+}
+
+void DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
+  for (auto& [_, disk] : disks) {
+    if (disk.is_copied) continue;
+    for (ImageTraits& image : disk.images) bases_.await(image, deadline);
+  }
+}
+
 Result<Traits::Disks> DiskSurvey::take_in_time() {
+  const Instant deadline = now() + kPatience;
   // One that has been waiting may tell of what was.
   if (under_way_.valid() && under_way_.wait_for(0s) != std::future_status::ready) return {};
   auto look = [this]() -> Result<Traits::Disks> {
@@ -147,7 +168,9 @@ Result<Traits::Disks> DiskSurvey::take_in_time() {
   is_due_ = true;
   is_due_.notify_one();
   if (under_way_.wait_for(kPatience) != std::future_status::ready) return {};
-  return under_way_.get();
+  Traits::Disks disks = PF_TRY(under_way_.get());
+  await_bases(disks, awaits_vm_ ? kNever : deadline);
+  return disks;
 }
 
 }  // namespace pageferry::qemu

@@ -4,11 +4,11 @@
 #include <future>
 #include <map>
 #include <mutex>
-#include <set>
 #include <tuple>
 
 #include "base/synchronized.h"
 #include "base/traits.h"
+#include "vmm/qemu/base_reader.h"
 #include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/exports.h"
 #include "vmm/qemu/image_digest.h"
@@ -28,17 +28,18 @@ class DiskSurvey {
   // It takes the big lock, but does not hold it while it looks at files.
   Result<Traits::Disks> take(Sampling sampling);
   // For one thread, which must not wait for the big lock or for storage. It finds no disks if
-  // either takes long.
+  // either takes long. But a QEMU without a VM waits until it has read its bases.
   Result<Traits::Disks> take_in_time();
 
-  // A device, an inode, a size and a time of change.
-  using Version = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
+  // Begins to read the bases, so that a move need not wait for that. It takes the big lock.
+  void read_ahead();
+  // Adds what has been read of them by then.
+  void await_bases(Traits::Disks& disks, Instant deadline);
 
  private:
   struct Digests {
-    Version version;
+    FileVersion version;
     uint64_t of_file = 0;
-    DataDigest of_data;
   };
 
   // If a read-only image's name has come to stand for another file with the very same data, that
@@ -50,10 +51,12 @@ class DiskSurvey {
   const Exports& qemu_;
   Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
   std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
-  std::set<std::pair<Version, Version>> equals_;
+  std::map<std::pair<FileVersion, FileVersion>, bool> are_equal_;
   std::future<Result<Traits::Disks>> under_way_;
   std::packaged_task<Result<Traits::Disks>()> next_look_;
   std::atomic<bool> is_due_ = false;
+  std::atomic<bool> awaits_vm_ = false;
+  BaseReader bases_;
   bool has_thread_ = false;
 };
 

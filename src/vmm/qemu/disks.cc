@@ -4,6 +4,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "os/wait.h"
 #include "vmm/qemu/block_layer.h"
 #include "vmm/qemu/commands.h"
 #include "vmm/qemu/description.h"
@@ -17,6 +18,7 @@ using Error::Kind::kRefused;
 using Format = std::array<char, 8>;
 
 constexpr Format kInventory = {'P', 'F', 'I', 'N', 'V', 'E', 'N', 'T'};
+constexpr Duration kPatienceForBases = 1s;  // It counts against the agent's pause_timeout.
 constexpr const char* kTraits = "traits";
 // The released adapter compares no files. It has no such thing either, and so refuses the VM.
 constexpr const char* kReplaced = "the image that was replaced while the VM had it open";
@@ -71,6 +73,7 @@ std::vector<block_layer::Node> list_nodes(const Exports& qemu) {
 
 Result<> Disks::open() {
   PF_TRY(block_layer::check_exports());
+  survey_.read_ahead();
   if (!managed_) started_with_ = PF_TRY(take_inventory(qemu_, monitor_));
   return {};
 }
@@ -108,6 +111,7 @@ Result<Traits> Disks::describe(const Traits& lasting) {
 
 Result<> Disks::prepare_to_leave() {
   leaving_ = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
+  survey_.await_bases(leaving_, now() + kPatienceForBases);
   BigLock lock(qemu_);
   for (const std::string& name : block_layer::transient_bitmaps())
     say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});

@@ -22,6 +22,7 @@ namespace {
 
 using Bytes = std::span<unsigned char>;
 
+constexpr uint64_t kSectorBytes = 512;
 constexpr uint64_t kSamples = 32;
 constexpr uint64_t kSampleBytes = 64 * kKiB;
 
@@ -58,14 +59,13 @@ T big_endian(Bytes bytes, size_t offset) {
 // See docs/interop/qcow2.rst in QEMU's source. An entry is one of an L2 table.
 class Qcow2 {
  public:
-  explicit Qcow2(const Fd& file) : first_level_(file), second_level_(file), data_(file) {}
+  Qcow2(const Fd& file, bool has_base)
+      : first_level_(file), second_level_(file), data_(file), has_base_(has_base) {}
 
   bool read_header() {
     Bytes header = data_.read(0, 104);
     if (header.size() < 104 || big_endian<uint32_t>(header, 0) != 0x514649FB) return false;
-    has_base_ = big_endian<uint64_t>(header, 8) != 0;
     cluster_bits_ = big_endian<uint32_t>(header, 20);
-    disk_bytes_ = big_endian<uint64_t>(header, 24);
     tables_ = big_endian<uint32_t>(header, 36);
     tables_offset_ = big_endian<uint64_t>(header, 40);
     bool is_encrypted = big_endian<uint32_t>(header, 32) != 0;
@@ -75,7 +75,6 @@ class Qcow2 {
            tables_ <= kMostTables;
   }
 
-  uint64_t disk_bytes() const { return disk_bytes_; }
   static bool is_compressed(uint64_t entry) { return (entry & kCompressed) != 0; }
   static bool has_data(uint64_t entry) {
     return is_compressed(entry) || ((entry & kOffset) != 0 && (entry & kZeros) == 0);
@@ -102,6 +101,10 @@ class Qcow2 {
 
   // Empty if it cannot be read.
   Bytes read_cluster(uint64_t entry) {
+    if (!has_data(entry)) {
+      unpacked_.assign(cluster_bytes(), 0);
+      return unpacked_;
+    }
     if (!is_compressed(entry)) return data_.read(entry & kOffset, cluster_bytes());
     uint64_t offsets = uint64_t{1} << (70 - cluster_bits_);
     Bytes packed = data_.read(entry % offsets, (entry % kCompressed / offsets + 1) * 512);
@@ -130,18 +133,33 @@ class Qcow2 {
 
   Reader first_level_, second_level_, data_;
   std::vector<unsigned char> unpacked_;
-  bool has_base_ = false;
+  const bool has_base_;
   uint32_t cluster_bits_ = 0;
-  uint64_t disk_bytes_ = 0, tables_ = 0, tables_offset_ = 0;
+  uint64_t tables_ = 0, tables_offset_ = 0;
 };
+
+// Calls `visit(place, bytes)` for all but the file's holes. Returns whether it got through.
+bool for_each_piece(const Fd& file, auto visit) {
+  Reader reader(file);
+  const off_t end = ::lseek(file.get(), 0, SEEK_END);
+  for (off_t place = 0; place < end;) {
+    const off_t data = ::lseek(file.get(), place, SEEK_DATA);
+    if (data < 0 && errno == ENXIO) break;
+    place = std::max(place, data - data % off_t{kSectorBytes});
+    Bytes piece = reader.read(place, kMiB);
+    if (piece.size() != std::min<uint64_t>(kMiB, end - place) || !visit(place, piece)) return false;
+    place += std::ssize(piece);
+  }
+  return end >= 0;
+}
 
 }  // namespace
 
-// Samples are spread evenly, from the file's start to its end.
-uint64_t digest_of_file(const Fd& file, uint64_t bytes, Coverage coverage) {
+// They are spread evenly, from the file's start to its end.
+uint64_t digest_of_samples(const Fd& file, uint64_t bytes) {
   Reader reader(file);
   uint64_t pieces = divide_up(bytes, kSampleBytes), digest = 0;
-  uint64_t count = coverage == Coverage::kWhole ? pieces : std::min(pieces, kSamples);
+  uint64_t count = std::min(pieces, kSamples);
   for (uint64_t index = 0; index < count; ++index) {
     uint64_t offset = (count == pieces ? index : index * (pieces - 1) / (count - 1)) * kSampleBytes;
     Bytes piece = reader.read(offset, kSampleBytes);
@@ -151,32 +169,27 @@ uint64_t digest_of_file(const Fd& file, uint64_t bytes, Coverage coverage) {
   return digest;
 }
 
-// Samples are spread evenly over the clusters that have data, and are at least as many as a file's.
-DataDigest digest_of_qcow2(const Fd& file, Coverage coverage) {
-  Qcow2 image(file);
-  if (!image.read_header()) return {};
-  bool is_compressed = false;
-  uint64_t digest = image.disk_bytes(), count = 0, stride = 1;
-  auto add_data = [&](uint64_t entry) {
-    Bytes data = image.read_cluster(entry);
-    if (!data.empty()) digest = XXH64(data.data(), data.size(), digest);
-    return !data.empty();
+uint64_t digest_of_data(const Fd& file, ImageKind kind,
+                        const std::function<bool(uint64_t bytes)>& goes_on) {
+  static constexpr std::array<unsigned char, kSectorBytes> kZeros{};
+  uint64_t digest = 1;
+  auto add = [&](uint64_t place, Bytes data) {
+    for (uint64_t at = 0; at < data.size(); at += kSectorBytes) {
+      Bytes sector = data.subspan(at, std::min(kSectorBytes, data.size() - at));
+      if (!kind.has_base && std::memcmp(sector.data(), kZeros.data(), sector.size()) == 0) continue;
+      const std::array<uint64_t, 3> link{digest, place + at,
+                                         XXH3_64bits(sector.data(), sector.size())};
+      digest = XXH3_64bits(link.data(), sizeof link);
+    }
+    return !data.empty() && goes_on(data.size());
   };
-  std::vector<uint64_t> samples;
-  bool is_read = image.for_each_cluster([&](uint64_t place, uint64_t entry) {
-    is_compressed |= Qcow2::is_compressed(entry);
-    place |= Qcow2::has_data(entry) ? 1 : 0;
-    digest = XXH64(&place, sizeof place, digest);
-    if (!Qcow2::has_data(entry)) return true;
-    if (coverage == Coverage::kWhole) return add_data(entry);
-    if (count++ % stride == 0) samples.push_back(entry);
-    if (samples.size() < 2 * kSamples) return true;
-    for (size_t i = 0; i < kSamples; ++i) samples[i] = samples[2 * i];
-    samples.resize(kSamples);
-    stride *= 2;
-    return true;
-  });
-  return {is_read && std::ranges::all_of(samples, add_data) ? digest : 0, is_compressed};
+  Qcow2 image(file, kind.has_base);
+  auto add_cluster = [&](uint64_t place, uint64_t entry) {
+    return add(place, image.read_cluster(entry));
+  };
+  const bool is_read = kind.is_qcow2 && image.read_header() ? image.for_each_cluster(add_cluster)
+                                                            : for_each_piece(file, add);
+  return is_read ? digest : 0;
 }
 
 }  // namespace pageferry::qemu

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "os/fd.h"
 
@@ -8,18 +9,17 @@
 // it cannot be had. Both hosts have to work them out alike.
 namespace pageferry::qemu {
 
-enum class Coverage { kSamples, kWhole };
+uint64_t digest_of_samples(const Fd& file, uint64_t bytes);
 
-// Of the file's bytes.
-uint64_t digest_of_file(const Fd& file, uint64_t bytes, Coverage coverage);
-
-struct DataDigest {
-  uint64_t value = 0;
-  bool is_compressed = false;
+struct ImageKind {
+  bool is_qcow2 = false;
+  bool has_base = false;  // Then zeros differ from a hole.
 };
 
-// Of which clusters a qcow2 has, and of their data, wherever those lie in the file and whether or
-// not zlib has compressed them. One with subclusters, encryption or a data file has none.
-DataDigest digest_of_qcow2(const Fd& file, Coverage coverage);
+// Of all that a guest would read from a raw file or a qcow2, wherever that lies in the file and
+// whether or not zlib has compressed it. Any other format counts as raw, as does a qcow2 with
+// subclusters, zstd, encryption or a data file. `goes_on` hears of each read.
+uint64_t digest_of_data(const Fd& file, ImageKind kind,
+                        const std::function<bool(uint64_t bytes)>& goes_on);
 
 }  // namespace pageferry::qemu
