@@ -16,10 +16,17 @@ pytestmark = pytest.mark.heavy
 cloud, newer_cloud = test_libvirt.cloud, test_libvirt_11.cloud
 
 
-def about_to_end_the_source(cloud):
+def setting_the_rate(rate):
+    return json.dumps({"execute": "migrate-set-parameters", "arguments": {"max-bandwidth": rate}})
+
+
+def about_to_end_the_source(cloud, rate=None):
     """The destination has finished a paused move, and virsh is stopped before its last step."""
     alpha, beta = cloud.hosts("alpha", "beta")
-    move = held_at_the_offer(booted(cloud, memory="small", vcpus=1), alpha, beta, "--suspend")
+    domain = booted(cloud, memory="small", vcpus=1)
+    if rate:
+        assert "error" not in alpha.virsh("qemu-monitor-command", "db1", setting_the_rate(rate))
+    move = held_at_the_offer(domain, alpha, beta, "--suspend")
     await_virsh(beta)
     move.process.signal(signal.SIGSTOP)
     with until_told(beta, "migrate-set-capabilities"):
@@ -44,13 +51,16 @@ def test_a_cont_and_a_capability_at_the_end_of_a_paused_move_lose_no_domain(clou
     move.domain.audit()
 
 
-@pytest.mark.parametrize("version", ["cloud", "newer_cloud"], ids=["libvirt 9", "libvirt 11"])
-def test_nor_do_all_the_commands_with_which_libvirt_gives_a_move_up(request, version):
-    move, alpha, beta = about_to_end_the_source(request.getfixturevalue(version))
+@pytest.mark.parametrize(
+    "version, rate",
+    [("cloud", None), ("newer_cloud", None), ("cloud", 10**9)],
+    ids=["libvirt 9", "libvirt 11", "no whole MiB"],
+)
+def test_nor_do_all_the_commands_with_which_libvirt_gives_a_move_up(request, version, rate):
+    move, alpha, beta = about_to_end_the_source(request.getfixturevalue(version), rate)
     names = set(re.findall(r'"capability":"([^"]+)"', move.dialogue(alpha)))
     shown = json.loads(alpha.virsh("qemu-monitor-command", "db1", "query-migrate-parameters"))
-    rate = {"max-bandwidth": shown["return"]["max-bandwidth"]}
-    parameters = json.dumps({"execute": "migrate-set-parameters", "arguments": rate})
+    parameters = setting_the_rate(shown["return"]["max-bandwidth"])
     for command in ("cont", turning_off(names), parameters, "cont"):
         assert "error" not in alpha.virsh("qemu-monitor-command", "db1", command)
     move.process.signal(signal.SIGCONT)

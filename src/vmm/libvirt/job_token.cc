@@ -3,36 +3,36 @@
 namespace pageferry::libvirt {
 namespace {
 
-constexpr const char* kCarrier = "max-bandwidth";  // libvirt gives it in whole MiB.
+constexpr const char* kCarrier = "max-bandwidth";
 constexpr uint64_t kTokens = 65521;
-
-uint64_t token_in(const Json& parameters) {
-  return number_in(parameters, kCarrier).value_or(0) % kMiB;
-}
 
 }  // namespace
 
+bool JobToken::Token::is_in(const Json& parameters) const {
+  std::optional<uint64_t> rate = number_in(parameters, kCarrier);
+  return rate && rates.contains(*rate);
+}
+
 void JobToken::add_to(Json& parameters, Instant now) {
   std::optional<uint64_t> rate = number_in(parameters, kCarrier);
-  if (!rate || token_in(parameters) != 0) next_ = 0;
-  if (!next_) {
+  if (!rate) return;
+  if (next_.value == 0) {
     uint64_t step = now.time_since_epoch() / 1us % (kTokens - 1);
-    next_ = (of_job_ + step) % kTokens + 1;  // Any but the job's.
+    next_.value = (of_job_.value + step) % kTokens + 1;  // Any but the job's.
   }
-  if (rate) parameters[kCarrier] = *rate + *next_;
+  parameters[kCarrier] = *rate + next_.value;
+  next_.rates.insert(*rate + next_.value);
 }
 
-void JobToken::begin_job() { of_job_ = std::exchange(next_, {}).value_or(0); }
+void JobToken::begin_job() { of_job_ = std::exchange(next_, {}); }
 
-bool JobToken::is_in(const Json& parameters) const {
-  return is_with_job() && token_in(parameters) == of_job_;
-}
+bool JobToken::is_in(const Json& parameters) const { return of_job_.is_in(parameters); }
 
 // A job may end before its `migrate`.
 bool JobToken::remove_from(Json& parameters) const {
-  uint64_t token = token_in(parameters);
-  if (token == 0 || (token != of_job_ && token != next_)) return false;
-  parameters[kCarrier] = parameters[kCarrier].get<uint64_t>() - token;
+  const Token& token = is_in(parameters) ? of_job_ : next_;
+  if (!token.is_in(parameters)) return false;
+  parameters[kCarrier] = parameters[kCarrier].get<uint64_t>() - token.value;
   return true;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/units.h"
 #include "vmm/libvirt/qmp.h"
 
@@ -16,15 +18,21 @@ class JobToken {
   void add_to(Json& parameters, Instant now);
   void begin_job();
   // If not, nothing can be told from a command that lacks it.
-  bool is_with_job() const { return of_job_ != 0; }
+  bool is_with_job() const { return !of_job_.rates.empty(); }
   // Both take the arguments of `migrate-set-parameters`. The second returns whether it changed
   // them.
   bool is_in(const Json& parameters) const;
   bool remove_from(Json& parameters) const;
 
  private:
-  uint64_t of_job_ = 0;
-  std::optional<uint64_t> next_;  // Zero once an answer has had no room for it.
+  struct Token {
+    uint64_t value = 0;
+    std::set<uint64_t> rates;  // That have been shown with it.
+
+    bool is_in(const Json& parameters) const;
+  };
+
+  Token of_job_, next_;
 };
 
 }  // namespace pageferry::libvirt
