@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from counting import Counting
+from qemu.versions import QEMU
 from relay import Relay, final_memory
 from rig import wait_until
 from rig.units import MiB
@@ -280,3 +281,18 @@ def test_a_smartcard_is_put_in_only_once_the_vm_has_stayed(rig, a, b, qemu, modu
         assert reader.ring() == at_the_save
         call_off(a)
     wait_until(lambda: reader.ring() != at_the_save, "the guest to be told")
+
+
+def test_a_vm_stays_until_a_device_that_cannot_be_held_is_unplugged(rig, a, b):
+    leaving = Counting(rig, a, QEMU, "-device", "qemu-xhci")
+    leaving.monitor.execute("device_add", {"driver": "usb-host", "id": "u", "vendorid": 0xFFFF})
+
+    def move():
+        wait_until(lambda: not b.vms(), "an earlier QEMU to go")
+        Counting(rig, b, QEMU, "-device", "qemu-xhci", incoming=True)
+        return a.wait(a.migrate("db1", b).id).outcome
+
+    assert move() == "failed" and "may write guest memory after" in leaving.log.read_text()
+    leaving.await_counting()
+    leaving.monitor.execute("device_del", {"id": "u"})
+    assert move() == "completed"
