@@ -68,8 +68,8 @@ def test_a_file_of_variables_is_written_only_after_the_handover(rig, a, b, monke
     disk = image(rig)
     qemu = versions.program("10", rig.programs)
     monkeypatch.setenv("QEMU_MODULE_DIR", str(Path(qemu).parents[1] / "lib/x86_64-linux-gnu/qemu"))
-    # QEMU 10.0 leaves part of each variable that it loads as malloc() gave it. This clears that.
-    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=255:glibc.malloc.tcache_count=0")
+    # QEMU 10.0 leaves part of each variable that it loads as malloc() gave it. This spoils that.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=1:glibc.malloc.tcache_count=0")
 
     def start(host):
         device = f"uefi-vars-x64,jsonfile={host.directory}/variables"

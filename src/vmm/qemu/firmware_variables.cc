@@ -1,9 +1,12 @@
 #include "vmm/qemu/firmware_variables.h"
 
+#include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <filesystem>
 #include <system_error>
 
@@ -22,6 +25,33 @@ Result<> copy_over(const Fd& from, int to) {
   return {};
 }
 
+// Before 11.0, QEMU leaves a loaded variable's pointer to its digest as malloc() gave it, and then
+// follows that. So its description of them, which is constant, gets a step that clears each first.
+Result<> clear_variables_before_their_load() {
+  struct Description {  // The start of QEMU's VMStateDescription.
+    const char* name;
+    int numbers[4];
+    int (*before_load)(void* variable);
+  };
+  auto* description = exported<Description>("vmstate_uefi_variable");
+  for (const link_map* module = _r_debug.r_map; description == nullptr && module != nullptr;
+       module = module->l_next) {
+    if (!std::string_view(module->l_name).contains("hw-uefi-vars")) continue;
+    if (void* handle = ::dlopen(module->l_name, RTLD_NOW | RTLD_NOLOAD))
+      description = static_cast<Description*>(::dlsym(handle, "vmstate_uefi_variable"));
+  }
+  if (description == nullptr || description->before_load != nullptr) return {};
+  const auto address = reinterpret_cast<uintptr_t>(&description->before_load);
+  void* page = reinterpret_cast<void*>(address - address % ::getpagesize());
+  if (::mprotect(page, 1, PROT_READ | PROT_WRITE) != 0)
+    return fail_errno("preparing QEMU for the firmware's variables");
+  description->before_load = [](void* variable) {
+    std::memset(variable, 0, ::malloc_usable_size(variable));
+    return 0;
+  };
+  return {};
+}
+
 }  // namespace
 
 void FirmwareVariables::find() {
@@ -29,6 +59,7 @@ void FirmwareVariables::find() {
   flashes_ = devices_.find(root_(), "cfi.pflash01");
   files_.clear();
   for (Object* device : devices_.find(root_(), "uefi-vars-sysbus")) {
+    has_service_ = true;
     Property* property = find_property_(device, "jsonfile");
     char** name = property != nullptr ? address_of_(device, property->field) : nullptr;
     if (name == nullptr || *name == nullptr) continue;
@@ -40,6 +71,7 @@ void FirmwareVariables::find() {
 }
 
 Result<> FirmwareVariables::expect_load() {
+  if (has_service_) PF_TRY(clear_variables_before_their_load());
   for (File& file : files_) {
     if (file.set_aside) continue;
     int stand_in = ::memfd_create("pageferry-variables", MFD_CLOEXEC);

@@ -53,6 +53,7 @@ class FirmwareVariables {
   const Devices& devices_;
   std::vector<Object*> flashes_;  // Neither kind can be unplugged.
   std::vector<File> files_;
+  bool has_service_ = false;  // A `uefi-vars` device, with a file or without.
   std::vector<Object*> due_flashes_;
 };
 
