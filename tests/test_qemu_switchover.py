@@ -186,6 +186,33 @@ def test_a_guest_that_goes_to_sleep_stays_and_can_be_woken(a, b, stops, start, m
     leaving.await_counting()
 
 
+@pytest.mark.parametrize("end", ["shutdown", "guest-panicked"])
+def test_a_guest_that_ends_as_it_is_stopped_is_not_run_again(rig, a, b, qemu, stops, end):
+    options = "-device", "pvpanic", "-action", "panic=pause,shutdown=pause"
+    leaving = Counting(rig, a, qemu, *options)
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    leaving.await_counting()
+    for register, value in ((0x40, ACPI_PORTS | 1), (0x80, 1)):
+        leaving.qtest("outl", 0xCF8, 0x80000B00 | register)
+        leaving.qtest("outl", 0xCFC, value)
+    a.migrate("db1", b)
+    with contextlib.closing(stops.of(leaving)) as steps:
+        next(steps)
+        last = ("outw", ACPI_PORTS + 4, 0x2000) if end == "shutdown" else ("outb", 0x505, 1)
+        leaving.qtest(*last)
+        leaving.monitor.time_of(end.upper().replace("-", "_"))
+        stops.end()
+    assert a.wait("db1").outcome == "failed" and leaving.status() == end
+    arriving.process.kill()
+    wait_until(lambda: not b.vms(), "that QEMU to go")
+    leaving.monitor.execute("system_reset")
+    wait_until(lambda: leaving.status() != end, "the reset")
+    leaving.monitor.execute("cont")
+    arriving = Counting(rig, b, qemu, *options, incoming=True)
+    assert a.wait(a.migrate("db1", b).id).outcome == "completed"
+    arriving.await_counting()
+
+
 FLASH_BYTES = 2 * MiB
 FLASH = (0xFFFF0000 - FLASH_BYTES).to_bytes(4, "little").hex()
 PROGRAM_THE_FLASH = bytes.fromhex(

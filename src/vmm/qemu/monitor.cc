@@ -31,6 +31,7 @@ class Monitor::Inbox {
   int fd() const { return socket_.get(); }
   bool has_seen_a_job_or_an_unplug() const { return has_seen_a_job_ || has_seen_an_unplug_; }
   bool has_seen_an_unplug() const { return has_seen_an_unplug_; }
+  const char* end_of_guest() const { return end_of_guest_; }
 
   void read_until_closed() {
     Result<> read;
@@ -79,9 +80,19 @@ class Monitor::Inbox {
     return {};
   }
 
+  void follow_guest(std::string_view line) {
+    if (line.contains(R"("event": "SHUTDOWN")") && line.contains(R"("guest": true)"))
+      end_of_guest_ = "shutdown";
+    if (line.contains(R"("event": "GUEST_PANICKED")") && !line.contains(R"("action": "run")"))
+      end_of_guest_ = "guest-panicked";
+    if (line.contains(R"("event": "RESET")") || line.contains(R"("event": "RESUME")"))
+      end_of_guest_ = nullptr;
+  }
+
   Result<> handle_line(std::string_view line) {
     if (line.contains(R"("event": "BLOCK_JOB_)")) has_seen_a_job_ = true;
     if (line.contains(R"("event": "DEVICE_DELETED")")) has_seen_an_unplug_ = true;
+    follow_guest(line);
     // A guest decides how fast events come, so those of no use are not even parsed.
     if (line.starts_with(R"({"timestamp")") && !line.contains(R"("MIGRATION")")) return {};
     Json message = Json::parse(line, nullptr, false);
@@ -100,12 +111,15 @@ class Monitor::Inbox {
   std::string unread_;
   std::atomic<bool> has_seen_a_job_ = false;
   std::atomic<bool> has_seen_an_unplug_ = false;
+  std::atomic<const char*> end_of_guest_ = nullptr;
   CheckedMutex mutex_;
   std::condition_variable changed_;
   Result<> open_ PF_GUARDED_BY(mutex_);
   std::deque<Json> answers_ PF_GUARDED_BY(mutex_);
   std::string migration_status_ PF_GUARDED_BY(mutex_);
 };
+
+const char* Monitor::end_of_guest() const { return inbox_->end_of_guest(); }
 
 Result<Monitor> Monitor::open(Fd socket) {
   Monitor monitor(std::make_shared<Inbox>(std::move(socket)));

@@ -91,6 +91,13 @@ Result<> RunState::settle_paused() {
   return settle_locked();
 }
 
+void RunState::end_as(const char* state) {
+  BigLock lock(qemu_);
+  if (!is_(number_of("paused"))) return;
+  set_(number_of("running"));  // QEMU allows no direct step.
+  set_(number_of(state));
+}
+
 Result<> RunState::settle_locked() {
   if (has_saver_ && is_(number_of("running"))) let_saver_end();
   if (is_(number_of("postmigrate"))) {

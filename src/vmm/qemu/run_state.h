@@ -38,6 +38,8 @@ class RunState {
   // The same for a caller that has the big lock. One that is starting the VM first lets go of that
   // lock until the saver has ended.
   Result<> settle_locked();
+  // Gives a paused VM the state in which its guest has ended. This takes the big lock.
+  void end_as(const char* state);
 
  private:
   int number_of(const char* state) const { return parse_enum_(names_, state, -1, nullptr); }
