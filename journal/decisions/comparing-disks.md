@@ -6,7 +6,7 @@
 | --- | --- |
 | Names | They are equal in the first bug, and differ under `--xml` |
 | Device and inode | Each host gives a network file system its own device number. A copy has another inode |
-| A hash of each image | It takes minutes |
+| A hash of each image | It takes minutes. Only [a host's own bases](../bugs/qemu/base-differs-between-the-samples.md) get one |
 | Samples of what the guest would read | QEMU's big lock would be held for the reads, and an inactive qcow2's tables are out of date |
 | A mark on each file | A base is often read-only, and a copy may keep the mark after it has been changed |
 
@@ -15,14 +15,15 @@
 1. The chains have the same depth, and no header has come to name another base. The disk has the same size, or a larger one if it is raw.
 2. The same inode is the same file. For one that is only read, the length and time have to agree too.
 3. If the source's file was replaced, nothing else will do, but a copy that has kept its length, time and samples. A read-only file whose successor has [all the same data](../bugs/qemu/identical-base-is-refused.md) does not count as replaced.
-4. Otherwise a copy needs the same length and samples, or as a read-only qcow2 the same clusters and samples of those. One of a writable image must not be older than the last write, which can be known only in the pause.
+4. Otherwise a copy of a read-only image needs all the same data. One of a writable image needs the same length and samples, and must not be older than the last write, which can be known only in the pause.
 
 A disk that libvirt copies along is held only to its size and to rule 3, since Nova makes the bases of swap and ephemeral disks anew on each host. Flash is left out, since its contents travel with the devices' state.
 
 The description is made on a thread of its own. A `cont` that waits at the gate holds QEMU's big lock, and the thread that describes is the one that would open the gate. After 0.8 s it goes without the disks, and the check in the pause decides.
 
 **What it cannot see.**
-- Two copies of a base that have one length, and differ only between the samples.
+- Two files that have one length and differ only between the samples, if they are writable, or lie on a network file system and have one time.
+- Another base below a disk that libvirt copies along.
 - Another volume of the same size behind a block device or a network protocol, unless the source's name or a header has changed.
 - Writable files on two file systems that happen to have one inode number.
 

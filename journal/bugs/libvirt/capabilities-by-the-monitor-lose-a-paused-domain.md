@@ -1,6 +1,6 @@
 # Two commands by the monitor at the end of a paused move lose the domain
 
-**Partly fixed.** Cost: from the save until the end of libvirt's job, the source refuses an operator's `migrate-set-capabilities`, as QEMU does while it migrates. A copy of libvirt's own succeeds, and has no effect. `query-migrate-parameters` shows up to 64 KiB/s more `max-bandwidth` than QEMU has.
+**Fixed.** Cost: from the save until the end of libvirt's job, the source refuses an operator's `migrate-set-capabilities`, as QEMU does while it migrates. A copy of libvirt's own succeeds, and has no effect. `query-migrate-parameters` shows up to 64 KiB/s more `max-bandwidth` than QEMU has.
 
 Foreseen [with the cure for `cont` alone](cont-by-the-monitor-loses-a-paused-domain.md), and shown by an independent tester.
 
@@ -22,6 +22,6 @@ While libvirt may be about to end the source, the capabilities are put off, like
 | To have the agent ask libvirtd whether its job is over | It is over only once we have answered. So virsh would return before the domain runs, after ordinary failures too |
 | A word from the destination that its libvirt has finished | That leaves the time that it travels, and libvirt can give up after that too |
 
-There is no token if somebody has set `max-bandwidth` by the monitor to other than whole MiB, and then only the first fix holds. It is no secret from root, who can read libvirtd's files, or ask just before the move.
+The token was first read from what exceeded whole MiB. So there was none once somebody had set 10^9 by the monitor, and a test then lost the domain. The proxy now remembers the very figures that it has shown. The token is no secret from root, who can read libvirtd's files, or ask just before the move.
 
 **Tests.** `tests/test_libvirt_monitor.py`, `Leaving.AnotherCallersCapabilitiesDoNotEndLibvirtsJob` and the one after it.

@@ -1,6 +1,6 @@
 # A stale QEMU overwrites the true VM's data as it exits
 
-**Partly fixed.** Cost: a QEMU whose guest stands still reads the mark as it exits. If it may not run, or the fence fails, it ends as if killed, and leaves its persistent bitmaps inconsistent.
+**Fixed.** Cost: a QEMU whose guest stands still reads the mark as it exits. If it may not run, or the fence fails, it ends as if killed, and leaves its persistent bitmaps inconsistent. No boot is admitted beside a stopped guest that has a block job or an export.
 
 Found by an independent tester, with a fence directory and a qcow2 on storage without locks. `virsh destroy` of the refused copy, as the manual advises, stored its bitmap over clusters that the true VM had flushed.
 
@@ -10,6 +10,14 @@ Found by an independent tester, with a fence directory and a qcow2 on storage wi
 
 **A bug that this caused.** An independent tester ended the only copy while the directory failed, and lost its bitmaps. The directory is no longer asked if QEMU's own locks guard every image. Without those, a fence that cannot be read still costs the bitmaps, since the other choice may cost data.
 
-**More of it.** The same tester lost data by `drive_del` on a stale QEMU. The commands that are known to write or close an image now ask the same question, and fail if the copy is stale. A block job or an export that is already running is not stopped. Nor is `block_resize`: we tried, but it runs in a coroutine, where QEMU 10 aborted at the question for its disks. `test_nor_at_a_resize` is expected to fail.
+**More of it.** The same tester lost data by `drive_del` on a stale QEMU. The commands that are known to write or close an image now ask the same question, and fail if the copy is stale.
+`block_resize` runs in a coroutine, where QEMU 10 aborted at the question for its disks. So it goes by the disks that the fence knows.
 
-**Tests.** `test_a_stale_copy_does_not_close_them`, `test_nor_write_them_at_a_command`, `test_one_that_has_locked_them_needs_no_directory_for_that` and `test_a_fresh_one_does` in [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**The cause of the rest.** The fence took a guest that stands still for a QEMU that writes nothing. But a job or an export goes on, and a `savevm` takes its time.
+- While one of those lasts, a stopped copy reserves the VM's images and directory, so no boot can make it stale.
+- A boot by 17adea34 heeds no reservation, and storage may drop one. So such a copy also reads the mark every 2 s. Once stale, it pauses its jobs and closes its exports. Until then both write, as [after a dropped lock](storage-drops-the-lock.md).
+- A command that changes the tables counts as a run. A boot that waited with `-S` used to start with the tables from before a resize.
+
+We thought of clearing QEMU's flag for writing on every node, which fails any write in any driver. By its source, QEMU would abort when a job's end then changes permissions, so that was not built.
+
+**Tests.** [test_fence_exits.py](../../../tests/test_fence_exits.py).

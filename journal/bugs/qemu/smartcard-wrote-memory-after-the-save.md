@@ -10,6 +10,6 @@ Foreseen [with the serial ports](stopped-qemu-wrote-memory.md), and shown by an 
 
 **Fix.** Cards are held too. Of the other devices under `hw/usb` in QEMU 10.0, only `usb-serial` and `usb-redir` have a chardev.
 
-**What is left.** `usb-host` and an emulated card get their events by other ways, and are not held. Neither could be tried here.
+**The same elsewhere.** `usb-host`, `u2f-passthru` and an emulated card get their events by other ways, and cannot be held. A VM with one now stays until that is unplugged. Their writes are known only by reading, for lack of the hardware.
 
-**Test.** `test_a_smartcard_is_put_in_only_once_the_vm_has_stayed`.
+**Tests.** `test_a_smartcard_is_put_in_only_once_the_vm_has_stayed` and `test_a_vm_stays_until_a_device_that_cannot_be_held_is_unplugged`.
