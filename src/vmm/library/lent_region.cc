@@ -122,6 +122,7 @@ Result<std::unique_ptr<LentRegion>> LentRegion::open(const RegionFile& file, Reg
   if (!renew(address_of(region->tray_.get()), kTrayBytes)) {
     return fail_errno("asking if I/O holds lent pages (may the VMM call mbind?)");
   }
+  if (!region->empty_tray()) return fail_errno("freeing lent pages (may the VMM call madvise?)");
   void* whole = ::mmap(nullptr, file.bytes, kReadWrite, MAP_SHARED | MAP_NORESERVE, file.fd.get(),
                        static_cast<off_t>(file.offset));
   if (whole == MAP_FAILED) return fail_errno("mapping guest memory a second time");
@@ -204,6 +205,8 @@ LentRegion::Progress LentRegion::fold(uint64_t page, uint64_t limit) {
 // refuses to move a page that is pinned. One that I/O holds by a plain reference is moved, and has
 // to be put back. Returns false if none was copied.
 bool LentRegion::fold_tray(std::span<const PageRun> runs) {
+  // What is left there would pass for pages that this call has moved.
+  if (!is_tray_empty_ && !empty_tray()) return false;
   const uint64_t tray = address_of(tray_.get());
   std::array<uint64_t, kTrayBlocks> origins;  // Of each place in the tray.
   uint64_t used = 0;
@@ -229,8 +232,13 @@ bool LentRegion::fold_tray(std::span<const PageRun> runs) {
       }
     }
   }
-  PF_CHECK(::madvise(pointer(tray), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0);
+  empty_tray();
   return moved.runs[0].start < tray + unheld * kBlockBytes;
+}
+
+bool LentRegion::empty_tray() {
+  is_tray_empty_ = ::madvise(tray_.get(), kTrayBytes, linux_abi::kDontNeedEvenIfLocked) == 0;
+  return is_tray_empty_;
 }
 
 // How many of the tray's first blocks are known to have no other user. None can get one there.

@@ -59,6 +59,7 @@ class LentRegion {
   uint64_t skip(uint64_t page, uint64_t limit, State least) const;
   Progress fold(uint64_t page, uint64_t limit);
   bool fold_tray(std::span<const linux_abi::PageRun> runs);
+  bool empty_tray();
   uint64_t count_unheld(uint64_t blocks) const;
   void put_back(uint64_t place, uint64_t offset) const;
   bool map_whole(uint64_t first, uint64_t limit);
@@ -71,6 +72,7 @@ class LentRegion {
   const Fd& pagemap_;
   Mapping whole_;  // The file, apart from the guest's range.
   Mapping tray_;   // Where small pages are moved to, out of the guest's reach.
+  bool is_tray_empty_ = true;
   std::vector<State> pages_;
   const HoleGuard hole_guard_{file_.vmm_address, shape_.bytes};
 };

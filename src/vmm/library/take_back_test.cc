@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "memory/linux_abi.h"
 #include "vmm/library/test_vmm.h"
 #include "vmm/socket.h"
 
@@ -22,6 +23,7 @@ enum class Left { kOldMapping, kHole, kAnotherThreadsMapping };
 std::atomic<int> failing_mappings = 0;
 std::atomic<Left> failures_leave = Left::kOldMapping;
 
+std::atomic<bool> may_free = true;
 std::atomic<bool> may_lock = true;
 std::atomic<unsigned long> swap_bytes = 0;
 
@@ -49,6 +51,14 @@ extern "C" int mlock2(const void* start, size_t bytes, unsigned flags) noexcept 
   return -1;
 }
 
+extern "C" [[gnu::no_sanitize("thread", "address")]] int madvise(void* start, size_t bytes,
+                                                                 int advice) noexcept {
+  if (advice != pageferry::linux_abi::kDontNeedEvenIfLocked || may_free)
+    return static_cast<int>(::syscall(SYS_madvise, start, bytes, advice));
+  errno = EPERM;
+  return -1;
+}
+
 extern "C" int sysinfo(struct sysinfo* host) noexcept {
   auto result = static_cast<int>(::syscall(SYS_sysinfo, host));
   host->totalswap = swap_bytes / host->mem_unit;
@@ -67,7 +77,7 @@ class TakeBackTest : public LibraryTest {
  protected:
   void SetUp() override {
     failures_leave = Left::kOldMapping;
-    may_lock = true;
+    may_free = may_lock = true;
     swap_bytes = 0;
     region_ = TestRegion::create(kPageBytes, kPages, room_above_);
     if (!region_) GTEST_SKIP() << "huge pages cannot be had";
@@ -296,6 +306,30 @@ TEST_F(TakeBackTest, NeedsNoLockOnAHostWithoutSwap) {
   recall(0);
   is_answered(0);
   EXPECT_EQ(in_file(0), 1);
+}
+
+TEST_F(TakeBackTest, IsRefusedIfLentPagesCannotBeFreed) {
+  may_free = false;
+  EXPECT_THAT(begin(), FailsWith("may the VMM call madvise"));
+}
+
+TEST_F(TakeBackTest, GoesOnLendingWhileLentPagesCannotBeFreed) {
+  must(begin());
+  ++words_[0];
+  ++words_[kPageWords];
+  may_free = false;
+  recall(0);
+  is_answered(0);
+  recall(1);
+  EXPECT_FALSE(is_answered(1, 20ms));
+  EXPECT_EQ(++words_[kPageWords], kPageWords + 2);
+  EXPECT_EQ(++words_[2 * kPageWords - 1], 2 * kPageWords);
+
+  may_free = true;
+  is_answered(1);
+  EXPECT_EQ(in_file(0), 1);
+  EXPECT_EQ(in_file(kPageWords), kPageWords + 2);
+  EXPECT_EQ(in_file(2 * kPageWords - 1), 2 * kPageWords);
 }
 
 TEST_F(TakeBackTest, ThreadsWaitWhileTheKernelRefusesAMapping) {
