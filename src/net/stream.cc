@@ -80,24 +80,26 @@ Stream& Stream::operator=(Stream&&) noexcept = default;
 Stream::~Stream() = default;
 
 Result<Stream> Stream::connect(const Endpoint& endpoint, const TcpOptions& options,
-                               const TlsContext* tls, const std::string& expected_peer_name) {
+                               const TlsContext* tls, const std::string& expected_peer_name,
+                               Acquaintance knows) {
   Fd fd = PF_TRY(open_tcp_socket(endpoint.family(), options));
   ArrivalClock::enable(fd);
   auto state = std::make_unique<State>(std::move(fd), endpoint, /*was_accepted=*/false);
-  state->transport = tls ? PF_TRY(make_tls_client(state->socket, *tls, expected_peer_name))
-                         : make_plain_transport(state->socket);
+  state->transport =
+      tls ? PF_TRY(make_tls_client(state->socket, *tls, expected_peer_name, std::move(knows)))
+          : make_plain_transport(state->socket);
   if (::connect(state->socket.fd(), endpoint.address(), endpoint.size()) && errno != EINPROGRESS) {
     return fail_to_connect(endpoint, errno);
   }
   return Stream(std::move(state));
 }
 
-Result<Stream> Stream::accept(Fd fd, const TlsContext* tls) {
+Result<Stream> Stream::accept(Fd fd, const TlsContext* tls, Acquaintance knows) {
   Endpoint peer = PF_TRY(Endpoint::peer_of(fd.get()));
   ArrivalClock::enable(fd);
   auto state = std::make_unique<State>(std::move(fd), peer, /*was_accepted=*/true);
-  state->transport =
-      tls ? PF_TRY(make_tls_server(state->socket, *tls)) : make_plain_transport(state->socket);
+  state->transport = tls ? PF_TRY(make_tls_server(state->socket, *tls, std::move(knows)))
+                         : make_plain_transport(state->socket);
   return Stream(std::move(state));
 }
 
@@ -127,6 +129,8 @@ std::string Stream::peer_name() const {
 bool Stream::is_peer_revoked() const { return state_->transport->is_peer_revoked(); }
 
 std::weak_ptr<TlsContext::Peer> Stream::peer() const { return state_->transport->peer(); }
+
+std::optional<PeerChain> Stream::peer_chain() const { return state_->transport->peer_chain(); }
 
 const Endpoint& Stream::peer_address() const { return state_->peer; }
 

@@ -10,6 +10,7 @@
 
 #include "base/tls_record.h"
 #include "base/units.h"
+#include "net/acquaintance.h"
 #include "net/endpoint.h"
 #include "net/tcp_socket.h"
 #include "net/tls_context.h"
@@ -29,9 +30,10 @@ class Stream {
  public:
   // With TLS, the peer's certificate must be for `expected_peer_name`, a DNS name or an address.
   static Result<Stream> connect(const Endpoint& endpoint, const TcpOptions& options,
-                                const TlsContext* tls, const std::string& expected_peer_name);
+                                const TlsContext* tls, const std::string& expected_peer_name,
+                                Acquaintance knows = {});
   // Takes a connection from Listener::accept().
-  static Result<Stream> accept(Fd fd, const TlsContext* tls);
+  static Result<Stream> accept(Fd fd, const TlsContext* tls, Acquaintance knows = {});
 
   Stream(Stream&&) noexcept;
   Stream& operator=(Stream&&) noexcept;
@@ -52,6 +54,8 @@ class Stream {
   bool is_peer_revoked() const;
   // With this another thread can ask the same of the TlsContext. It expires with the stream.
   std::weak_ptr<TlsContext::Peer> peer() const;
+  // Nothing without TLS, or before the handshake is done.
+  std::optional<PeerChain> peer_chain() const;
   const Endpoint& peer_address() const;
 
   // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.

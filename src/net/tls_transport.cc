@@ -24,11 +24,28 @@ constexpr uint64_t kMostIdleRecords = 64;
 constexpr uint64_t kRecordsPerIdleRecord = 1024;
 static_assert(kRecordsPerIdleRecord < kRecordsPerKey);
 
+// Nothing if memory has run out.
+std::optional<ChainDigest> digest_of(const STACK_OF(X509) * chain) {
+  std::array<ChainDigest, 2> so_far_and_next{};
+  auto& [so_far, next] = so_far_and_next;
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    if (!X509_digest(sk_X509_value(chain, i), EVP_sha256(), next.data(), nullptr) ||
+        !EVP_Digest(&so_far_and_next, sizeof so_far_and_next, so_far.data(), nullptr, EVP_sha256(),
+                    nullptr))
+      return std::nullopt;
+  }
+  return so_far;
+}
+
 // OpenSSL keeps the record layer, and reaches the socket's buffers through a BIO of ours.
 class TlsTransport final : public Transport {
  public:
-  TlsTransport(BufferedSocket& socket, TlsContext tls, std::string expected_peer_name)
-      : socket_(socket), expected_peer_name_(std::move(expected_peer_name)), tls_(std::move(tls)) {}
+  TlsTransport(BufferedSocket& socket, TlsContext tls, std::string expected_peer_name,
+               Acquaintance knows)
+      : socket_(socket),
+        expected_peer_name_(std::move(expected_peer_name)),
+        tls_(std::move(tls)),
+        knows_(std::move(knows)) {}
 
   ~TlsTransport() override {
     // Set only now, this wipes OpenSSL's buffer once and not after every record.
@@ -43,6 +60,7 @@ class TlsTransport final : public Transport {
     SSL_set_bio(session_.get(), bio, bio);
     SSL_set_msg_callback(session_.get(), count_record);
     SSL_set_msg_callback_arg(session_.get(), this);
+    SSL_set_verify(session_.get(), SSL_get_verify_mode(session_.get()), overlook_dates);
     return session_.get();
   }
 
@@ -59,7 +77,11 @@ class TlsTransport final : public Transport {
       return fail(Error::Kind::kInvalid,
                   "the peer's certificate names no host: make it one with `pageferry certs host`");
     }
-    if (!peer_) peer_ = PF_TRY(tls_.peer_of(session_.get()));
+    if (peer_) return true;
+    peer_ = PF_TRY(tls_.peer_of(session_.get()));
+    if (auto digest = digest_of(SSL_get0_verified_chain(session_.get())))
+      peer_chain_ = PeerChain{*digest, is_out_of_date_};
+    if (!peer_chain_) return fail("hashing the peer's certificate: {}", openssl::take_error());
     return true;
   }
 
@@ -104,8 +126,25 @@ class TlsTransport final : public Transport {
 
   bool is_peer_revoked() const override { return peer_ && tls_.revokes(*peer_); }
   std::weak_ptr<TlsContext::Peer> peer() const override { return peer_; }
+  std::optional<PeerChain> peer_chain() const override { return peer_chain_; }
 
  private:
+  // OpenSSL calls this for each fault that it finds in a chain, and goes on if that is forgiven.
+  static int overlook_dates(int is_sound, X509_STORE_CTX* check) {
+    int fault = X509_STORE_CTX_get_error(check);
+    if (is_sound != 0 ||
+        (fault != X509_V_ERR_CERT_HAS_EXPIRED && fault != X509_V_ERR_CERT_NOT_YET_VALID))
+      return is_sound;
+    const auto* session =
+        static_cast<SSL*>(X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
+    auto& self = *static_cast<TlsTransport*>(BIO_get_data(SSL_get_rbio(session)));
+    std::optional<ChainDigest> chain = digest_of(X509_STORE_CTX_get0_chain(check));
+    if (!chain || !self.knows_ || !self.knows_(*chain)) return 0;
+    self.is_out_of_date_ = true;
+    X509_STORE_CTX_set_error(check, X509_V_OK);
+    return 1;
+  }
+
   // Queues one record on the socket.
   Result<> seal(std::span<const std::byte> bytes) {
     size_t written = 0;
@@ -190,7 +229,10 @@ class TlsTransport final : public Transport {
   BufferedSocket& socket_;
   std::string expected_peer_name_;
   const TlsContext tls_;
+  const Acquaintance knows_;
+  bool is_out_of_date_ = false;
   std::shared_ptr<TlsContext::Peer> peer_;
+  std::optional<PeerChain> peer_chain_;
   openssl::Owned<SSL> session_;
   std::optional<Error> socket_error_;  // OpenSSL cannot carry it through.
   ByteQueue held_;                     // The plaintext of the next record.
@@ -211,8 +253,10 @@ bool expect_name(SSL* session, const std::string& name) {
 }  // namespace
 
 Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const TlsContext& tls,
-                                                   const std::string& expected_peer_name) {
-  auto transport = std::make_unique<TlsTransport>(socket, tls, expected_peer_name);
+                                                   const std::string& expected_peer_name,
+                                                   Acquaintance knows) {
+  auto transport =
+      std::make_unique<TlsTransport>(socket, tls, expected_peer_name, std::move(knows));
   SSL* session = PF_TRY(transport->start());
   if (!expect_name(session, expected_peer_name)) {
     return fail(Error::Kind::kInvalid, "'{}' is not a host's name or address", expected_peer_name);
@@ -221,8 +265,9 @@ Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const
   return transport;
 }
 
-Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls) {
-  auto transport = std::make_unique<TlsTransport>(socket, tls, "");
+Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls,
+                                                   Acquaintance knows) {
+  auto transport = std::make_unique<TlsTransport>(socket, tls, "", std::move(knows));
   SSL_set_accept_state(PF_TRY(transport->start()));
   return transport;
 }

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "net/acquaintance.h"
 #include "net/buffered_socket.h"
 #include "net/tls_context.h"
 
@@ -33,6 +34,7 @@ class Transport {
   virtual x509_st* peer_certificate() const { return nullptr; }
   virtual bool is_peer_revoked() const { return false; }
   virtual std::weak_ptr<TlsContext::Peer> peer() const { return {}; }
+  virtual std::optional<PeerChain> peer_chain() const { return {}; }
 };
 
 // Without TLS, each side begins with this, so that a peer that expects TLS can be told apart.
@@ -42,7 +44,9 @@ static_assert(kPlainGreeting.size() == BufferedSocket::kOpeningBytes);
 std::unique_ptr<Transport> make_plain_transport(BufferedSocket& socket);
 
 Result<std::unique_ptr<Transport>> make_tls_client(BufferedSocket& socket, const TlsContext& tls,
-                                                   const std::string& expected_peer_name);
-Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls);
+                                                   const std::string& expected_peer_name,
+                                                   Acquaintance knows);
+Result<std::unique_ptr<Transport>> make_tls_server(BufferedSocket& socket, const TlsContext& tls,
+                                                   Acquaintance knows);
 
 }  // namespace pageferry

@@ -18,9 +18,11 @@ bool has_hung_up(int socket) {
 
 }  // namespace
 
-Acceptor::Acceptor(const Host& host, Route route, std::vector<Listener> listeners)
+Acceptor::Acceptor(const Host& host, Route route, Acquaintance knows,
+                   std::vector<Listener> listeners)
     : host_(host),
       route_(std::move(route)),
+      knows_(std::move(knows)),
       listeners_(std::move(listeners)),
       thread_([this] { run(); }) {}
 
@@ -70,7 +72,7 @@ void Acceptor::accept(const Listener& listener) {
     if (!socket || !*socket) return;
     if (host_.tls && has_hung_up(socket->get())) continue;
     ++accepted;
-    Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context());
+    Result<Stream> stream = Stream::accept(*std::move(socket), host_.tls_context(), knows_);
     if (!stream) continue;
 
     while (callers_.size() >= max_strangers()) {

@@ -20,7 +20,7 @@ class Acceptor {
   // `helpers`, which end before the Acceptor does.
   using Route = std::function<std::optional<wire::Frame>(Greeted& greeted, ThreadGroup& helpers)>;
 
-  Acceptor(const Host& host, Route route, std::vector<Listener> listeners);
+  Acceptor(const Host& host, Route route, Acquaintance knows, std::vector<Listener> listeners);
   ~Acceptor();
 
  private:
@@ -39,6 +39,7 @@ class Acceptor {
 
   const Host& host_;
   const Route route_;
+  const Acquaintance knows_;
   const std::vector<Listener> listeners_;
   std::list<Caller> callers_;  // Oldest first.
   Instant next_complaint_;

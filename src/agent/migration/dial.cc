@@ -20,10 +20,11 @@ Result<Endpoint> locate_destination(const Host& host, const Record& record, Chan
 }
 
 Result<Connection> dial_destination(const Host& host, const Record& record, Channel channel,
-                                    const Endpoint& endpoint) {
+                                    const Endpoint& endpoint, Acquaintance knows) {
   TcpOptions tcp = host.config.link.tcp(channel);
   const TlsContext* tls = host.tls_context();
-  Stream stream = PF_TRY(Stream::connect(endpoint, tcp, tls, std::string(record.peer.view())));
+  Stream stream = PF_TRY(
+      Stream::connect(endpoint, tcp, tls, std::string(record.peer.view()), std::move(knows)));
   return Connection(std::move(stream), tls != nullptr);
 }
 

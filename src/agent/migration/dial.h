@@ -29,6 +29,6 @@ Result<Endpoint> locate_destination(const Host& host, const Record& record, Chan
 
 // Begins to connect, and leaves the handshake to the caller.
 Result<Connection> dial_destination(const Host& host, const Record& record, Channel channel,
-                                    const Endpoint& endpoint);
+                                    const Endpoint& endpoint, Acquaintance knows = {});
 
 }  // namespace pageferry
