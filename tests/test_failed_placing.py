@@ -151,3 +151,15 @@ def test_a_kill_between_settling_and_sealing_costs_only_time(rig, a, b, lend_pag
     now = b.status(vm.name)
     assert ended, f"{now.phase}, {now.remaining_bytes} bytes missing, waiting for {now.waiting_for}"
     assert_moved(vm, a, b, leaving, arriving)
+
+
+def test_a_vm_arrives_though_the_kernel_would_make_no_mapping_writable(rig, a):
+    b = rig.host("b", start=False)
+    b.agent_wrapper = preloading(rig, "refuse_writing.c", REFUSED_BYTES=18 * MiB)
+    b.start()
+    vm = rig.vm(spec("18MiB", "4KiB"))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b)
+    wait_until(lambda: arriving.events("ended") or not b.process.alive, "the move to end")
+    assert b.process.alive
+    assert_moved(vm, a, b, leaving, arriving)

@@ -434,7 +434,7 @@ def test_a_vm_that_has_run_at_the_destination_is_never_given_a_second_start(rig,
 def test_a_poisoned_page_at_the_destination_does_not_discard_the_only_copy(rig, a):
     b = rig.host("b", start=False)
     poison = rig.directory / "poison"
-    shim = dict(POISON_WHEN=poison, POISON_BYTES=22 << 20, POISON_CODE=4)
+    shim = dict(POISON_WHEN=poison, POISON_BYTES=22 << 20, POISON_CODE=4, POISON_ARRIVING=1)
     b.agent_wrapper = preloading(rig, "poison_a_page.c", **shim)
     b.start()
     with Staged(rig, a, b, spec("22MiB", "2MiB", [QUERIES]), passes=0) as move:

@@ -84,13 +84,6 @@ Result<> GuestMemory::map_regions() {
   return {};
 }
 
-void GuestMemory::allow_writes() const {
-  for (const GuardedMapping& mapping : mappings_) {
-    PF_CHECK(::mprotect(mapping.bytes().data(), mapping.bytes().size(), PROT_READ | PROT_WRITE) ==
-             0);
-  }
-}
-
 void GuestMemory::forbid_writes() const {
   for (const GuardedMapping& mapping : mappings_) {
     std::span bytes = mapping.bytes();

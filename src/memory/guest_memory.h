@@ -38,8 +38,7 @@ class GuestMemory {
 
   bool has_small_pages(size_t region) const { return shapes()[region].page_bytes == kBlockBytes; }
 
-  // It is writable at first.
-  void allow_writes() const;
+  // It is writable at first, and never again after this.
   void forbid_writes() const;
 
   // Destination: empties the regions of small pages, and has all memory allocated as the VMM's NUMA
