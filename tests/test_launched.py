@@ -7,8 +7,8 @@ import signal
 from pathlib import Path
 
 import pytest
-from fake_vmm import END, FakeVmm
-from known import known_issue, the_known_issue
+from fake_vmm import BEGIN, END, FakeVmm, memfd
+from hostile import NEVER_LAUNCHES
 from relay import Relay, final_memory
 from rig import procfs, wait_until
 from rig.units import MiB
@@ -95,7 +95,6 @@ def test_a_cancel_frees_a_launched_vmm_that_attaches_as_it_comes(rig, a):
 
 
 @pytest.mark.heavy
-@known_issue("a VMM that no move wants any more leaves its file's huge pages reserved")
 def test_a_cancel_during_the_launch_frees_a_named_files_huge_pages(rig, a):
     need_hugetlb(vm := rig.vm(spec("16MiB", "2MiB")))
     b = rig.host("b", {"launcher.command": ["true"], "launcher.timeout": "1h"})
@@ -111,8 +110,41 @@ def test_a_cancel_during_the_launch_frees_a_named_files_huge_pages(rig, a):
         assert vmm.attach(b)
         wait_until(lambda: END in vmm.commands, "the VMM to be discarded")
         assert b.stop() == 0
-    with the_known_issue():
-        assert shutil.disk_usage(pages).used == 0
+    assert shutil.disk_usage(pages).used == 0
+
+
+@pytest.mark.heavy
+def test_a_cancel_before_its_huge_pages_are_allocated_frees_a_named_files_reserve(rig, a, b):
+    need_hugetlb(vm := rig.vm(spec("16MiB", "2MiB")))
+    vm.boot(a)
+    path = (pages := own_tmpfs(rig, 16 * MiB, "hugetlbfs")) / vm.name
+    with open(path, "w+b") as file:
+        file.truncate(16 * MiB)
+        vmm = FakeVmm(bytes(16 * MiB), vm.name, incoming=True, hangs_at=BEGIN, file=file)
+        assert vmm.attach(b)
+        id = a.migrate(vm.name, b).id
+        wait_until(lambda: BEGIN in vmm.commands, "the VMM to be claimed")
+        a.cancel(id)
+        assert b.wait(id).outcome == "cancelled"
+        assert b.stop() == 0
+    assert (shutil.disk_usage(pages).used, path.stat().st_size) == (0, 16 * MiB)
+
+
+def test_a_vmm_that_is_not_needed_takes_no_memory_from_another_that_has_its_file(rig, a):
+    b, vm = rig.host("b", NEVER_LAUNCHES), rig.vm(SMALL)
+    vm.boot(a)
+    id = a.migrate(vm.name, b).id
+    wait_until(lambda: list(b.directory.rglob("*.pending")), "the launch to be noted")
+    a.cancel(id)
+    assert b.wait(id).outcome == "cancelled"
+    with memfd(content := b"x" * (16 * MiB)) as file:
+        other = FakeVmm(content, "other", file=file)
+        stray = FakeVmm(content, vm.name, incoming=True, file=file)
+        stray.source = a.name
+        assert other.attach(b) and stray.attach(b)
+        wait_until(lambda: END in stray.commands, "the VMM to be discarded")
+        assert b.stop() == 0
+        assert os.pread(file.fileno(), len(content), 0).count(b"x") == len(content)
 
 
 def begin_twice(launcher, vm, a, why):

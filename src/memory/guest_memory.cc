@@ -10,6 +10,7 @@
 #include <bit>
 #include <cstring>
 #include <set>
+#include <utility>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -99,6 +100,22 @@ void GuestMemory::note_hole(Extent extent, std::vector<Puncher::Hole>& holes) co
   const RegionFile& file = files_[extent.region];
   if (may_hold_data(file, extent.offset, extent.bytes))
     holes.push_back({file.fd.get(), file.offset + extent.offset, extent.bytes});
+}
+
+// A file with a name keeps the huge pages that a mapping has reserved, long after its VMM has gone.
+void GuestMemory::note_reserve(size_t region, std::vector<Puncher::Hole>& holes) const {
+  const int file = files_[region].fd.get();
+  uint64_t ours = 0;
+  for (size_t other = 0; other < files_.size(); ++other)
+    ours += ids_[other] == ids_[region] ? files_[other].bytes : 0;
+  struct stat status{};
+  if (!has_small_pages(region) && ::fstat(file, &status) == 0 && status.st_nlink > 0 &&
+      std::cmp_equal(status.st_size, ours) && status.st_blocks * S_BLKSIZE < status.st_size)
+    holes.push_back({.file = file, .bytes = ours, .truncates = true});
+}
+
+bool GuestMemory::shares_a_file_with(const GuestMemory& other) const {
+  return std::ranges::find_first_of(ids_, other.ids_) != ids_.end();
 }
 
 Result<> GuestMemory::prepare_for_arrival(const Puncher& puncher) const {
@@ -215,7 +232,10 @@ uint64_t GuestMemory::hole_bytes() const {
 
 void GuestMemory::discard(const std::atomic<bool>& gives_up) const {
   std::vector<Puncher::Hole> holes;
-  for (size_t region = 0; region < files_.size(); ++region) note_hole(layout_.whole(region), holes);
+  for (size_t region = 0; region < files_.size(); ++region) {
+    note_reserve(region, holes);
+    note_hole(layout_.whole(region), holes);
+  }
   // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
   Puncher::give_back(holes, gives_up);
 }

@@ -37,6 +37,7 @@ class GuestMemory {
   }
 
   bool has_small_pages(size_t region) const { return shapes()[region].page_bytes == kBlockBytes; }
+  bool shares_a_file_with(const GuestMemory& other) const;
 
   // It is writable at first, and never again after this.
   void forbid_writes() const;
@@ -96,6 +97,7 @@ class GuestMemory {
   GuestMemory() = default;
 
   // Adds the extent to `holes` unless it is one already.
+  void note_reserve(size_t region, std::vector<Puncher::Hole>& holes) const;
   void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;

@@ -70,7 +70,9 @@ int run_child(void* argument) {
     }
     if (::syscall(SYS_close_range, first, ~0U, 0) != 0) return errno;
   }
-  for (auto [file, offset, bytes, is_guarded] : holes) {
+  for (auto [file, offset, bytes, is_guarded, truncates] : holes) {
+    if (truncates && ::ftruncate(file, 0) == 0 && ::ftruncate(file, static_cast<off_t>(bytes)) != 0)
+      return errno;
     if (is_guarded) refuse_holes(file, false);
     if (::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                     static_cast<off_t>(bytes)) != 0) {

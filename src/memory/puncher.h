@@ -22,6 +22,9 @@ class Puncher {
     uint64_t offset = 0;
     uint64_t bytes = 0;
     bool is_guarded = false;  // By refuse_holes(), which is lifted for this one.
+    // It is the whole file, which is cut to nothing for a moment. Nothing else frees the huge pages
+    // that are reserved for a file and not yet allocated.
+    bool truncates = false;
   };
 
   Puncher() = default;

@@ -10,11 +10,6 @@ namespace {
 // A source that has lost its destination calls again far more often than this.
 constexpr Duration kRedialTime = 3s;
 
-void discard(VmmSession& vmm) {
-  log::info("launched VMM no longer needed", {{"vm", vmm.name()}, {"pid", vmm.pid()}});
-  vmm.end(PAGEFERRY_DISCARDED);
-}
-
 bool is_in_packaged_unit(const VmmSession& vmm) {
   return vmm.pid() != 0 && unit_of(vmm.pid()).value_or("") ==
                                fmt::format("pageferry-incoming@{}.service", vmm.name());
@@ -129,7 +124,7 @@ Result<> Launches::admit(const Vm& vm) {
   bool strays = is_stray(*vm);
   lock.unlock();
   PF_TRY(vms_.admit(vm, strays ? v1::Vm::STATE_GONE : v1::Vm::STATE_WAITING));
-  if (strays) discard(*vm);
+  if (strays) discard(vm);
   lock.lock();
   discard_strays();
   return {};
@@ -156,9 +151,17 @@ bool Launches::is_stray(const VmmSession& vmm) {
   return true;
 }
 
+// Freeing its memory waits for the lock on its file, which the VMM can hold.
+void Launches::discard(const Vm& vm) {
+  log::info("launched VMM no longer needed", {{"vm", vm->name()}, {"pid", vm->pid()}});
+  vm->end(PAGEFERRY_DISCARDED);
+  if (vms_.has_its_files_alone(vm))
+    freeing_.spawn([vm] { vm->memory().discard(/*gives_up=*/true); });
+}
+
 void Launches::discard_strays() {
   for (const Vm& vm : vms_.all_waiting()) {
-    if (is_stray(*vm) && vms_.claim_for_nothing(vm)) discard(*vm);
+    if (is_stray(*vm) && vms_.claim_for_nothing(vm)) discard(vm);
   }
 }
 

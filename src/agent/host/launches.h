@@ -8,6 +8,7 @@
 #include "agent/host/vm_registry.h"
 #include "base/ids.h"
 #include "base/mutex.h"
+#include "os/thread.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -44,6 +45,7 @@ class Launches {
 
   void forget(std::vector<Search>& among, std::vector<Search>::iterator launch) PF_REQUIRES(mutex_);
   bool is_stray(const VmmSession& vmm) PF_REQUIRES(mutex_);
+  void discard(const Vm& vm);
   void discard_strays() PF_REQUIRES(mutex_);
 
   VmRegistry& vms_;
@@ -57,6 +59,7 @@ class Launches {
   std::vector<Search> launches_ PF_GUARDED_BY(mutex_);   // These have yet to bring a VMM.
   std::vector<Search> inherited_ PF_GUARDED_BY(mutex_);  // Nor had these, whose source may call.
 
+  ThreadGroup freeing_;
   EventFd stop_;
   std::jthread after_restart_;
 };
