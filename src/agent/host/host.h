@@ -22,6 +22,7 @@
 #include "core/handover/ending.h"
 #include "driver/host.h"
 #include "net/tls_context.h"
+#include "os/aging.h"
 #include "os/thread.h"
 #include "os/watchdog.h"
 
@@ -117,6 +118,8 @@ struct Host {
   std::atomic<Instant> next_warm_up;  // When a new lane may next send its fillers.
   Fd pagemap;                         // The agent's own.
 
+  // A lane that is idle wakes for each heartbeat. One that gets no core would pass for cut off.
+  Aging aging{settings().heartbeat() * 3 / 2, realtime()};
   SystemRuntime runtime{realtime()};
   driver::Host driver{runtime,
                       {.settings = settings(),

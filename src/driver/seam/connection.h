@@ -8,6 +8,11 @@
 
 namespace pageferry::driver {
 
+// A lane that has fallen behind in postcopy must keep its priority, or it waits for a core behind
+// the very vCPUs that wait for it. So it is excused this much for each block that it sends or
+// settles. That happens to a block about once, so a flood gains little by it.
+inline constexpr Duration kExcusedPerBlock = 20us;
+
 // Frames and their payloads over one stream to the peer. One thread uses it at a time, and only
 // wait() and close() block. An error is final. Destroying it drops what has not been delivered.
 class Connection {
