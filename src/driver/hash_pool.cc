@@ -56,7 +56,7 @@ HashPool::~HashPool() {
 }
 
 void HashPool::run(Channel channel, unsigned index, Event& event) {
-  for (Breaks breaks(runtime_);; breaks.take_if_due()) {
+  for (Breaks breaks(runtime_, channel);; breaks.take_if_due()) {
     ScopedLock lock(mutex_);
     if (stopping_) return;
     auto& [waiting, asleep] = queues_[std::to_underlying(channel)];
