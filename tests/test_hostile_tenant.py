@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -462,7 +463,7 @@ int main(void) {
 """
 
 
-@known_issue("ledgers are touched under the lock that all leaving VMs share", is_certain=False)
+@pytest.mark.own_cores
 def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
     collapser = rig.directory / "collapser"
     subprocess.run(["cc", "-o", collapser, "-xc", "-"], input=COLLAPSER, text=True, check=True)
@@ -478,8 +479,33 @@ def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
     wait_until(lambda: "ready" in collapsing.log.read_text(), "the mappings")
     time.sleep(15)
     collapsing.kill()
-    with the_known_issue():
-        assert b.status(vm.name).faults.max_ms < 500
+    assert b.status(vm.name).faults.max_ms < 500
+
+
+COLLAPSES_ONCE = r"""
+#include <errno.h>
+#include <sys/mman.h>
+int main(void) {
+  void* ledger = mmap((void*)0x100000000000, 2 << 20, 3, MAP_SHARED | MAP_FIXED, 0, 0);
+  for (int i = 0; i < 100; ++i)
+    if (madvise(ledger, 2 << 20, 25) == 0) return 0;
+  return errno;
+}
+"""
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_kernel_refuses_to_collapse_a_ledger(rig, a, b, restarts):
+    program = rig.directory / "collapser"
+    subprocess.run(["cc", "-o", program, "-xc", "-"], input=COLLAPSES_ONCE, text=True, check=True)
+    tenant = rig.vm(SMALL)
+    leaving, _ = tenant.boot(a), tenant.expect(b)
+    a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
+    a.wait(tenant.name, lambda now: now.phase == "precopy")
+    if restarts:
+        replace_agent(a)
+        wait_until(lambda: any(m.phase == "precopy" for m in a.migrations()), "the move to go on")
+    assert set_upon_ledger(rig, program, leaving).wait() == errno.EAGAIN
 
 
 def can_punch(ledger):

@@ -41,6 +41,22 @@ bool refuse_holes(int memfd, bool refuses) {
   return ::ioctl(memfd, FS_IOC_SETFLAGS, &flags) == 0;
 }
 
+// It gives up on 2 MiB as soon as it sees that something holds one of their pages, as a pipe does.
+Result<Fd> refuse_collapse(std::span<std::byte> mapped) {
+  constexpr size_t kHugeBytes = 2 << 20, kSlotBytes = 4096;
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return fail_errno("making a pipe");
+  Fd holder(ends[0]), filler(ends[1]);
+  const size_t slots =
+      std::min<size_t>(mapped.size() / kHugeBytes + 1, 256);  // As anyone may have.
+  ::fcntl(filler.get(), F_SETPIPE_SZ, slots * kSlotBytes);
+  for (size_t at = 0; at < mapped.size(); at += kHugeBytes) {
+    iovec byte{&mapped[at], 1};
+    ::vmsplice(filler.get(), &byte, 1, SPLICE_F_NONBLOCK);
+  }
+  return holder;
+}
+
 Result<uint64_t> memfd_size(const Fd& memfd) {
   // Seals come first: asking for them never calls into a file system that a stranger serves.
   int seals = ::fcntl(memfd.get(), F_GET_SEALS);

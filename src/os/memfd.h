@@ -19,6 +19,11 @@ Result<Fd> create_memfd(const char* name, std::span<const std::byte> contents);
 // still write to it, but nobody may open it anew for that. It allocates nothing.
 bool refuse_holes(int memfd, bool refuses);
 
+// For as long as the result is open, the kernel refuses to join these pages of a memfd into huge
+// ones, for which it would lock and unmap them all. `mapped` begins at the start of the file, and
+// only its first 512 MiB are covered.
+Result<Fd> refuse_collapse(std::span<std::byte> mapped);
+
 // The size of a memfd. Anything but a memfd on ordinary pages whose size is sealed is an error.
 Result<uint64_t> memfd_size(const Fd& memfd);
 
