@@ -2,6 +2,8 @@
 
 import pytest
 import wire
+from known import known_issue, the_known_issue
+from rig import wait_until
 from shims import preloading
 from staging import SMALL, SMALL_STORM
 from support import TAKEN, assert_moved, reload
@@ -74,3 +76,22 @@ def test_a_certificate_that_is_out_of_date_is_good_only_for_its_own_move(rig):
     assert reload(b)["event"] == TAKEN
     b.step_clock(EXPIRED)
     assert Lane.dial(b, certificate, hello).receive() is None
+
+
+@known_issue("an agent whose certificate is out of date does not start, and would know no peer")
+def test_a_postcopy_ends_though_its_agent_restarts_with_a_certificate_that_is_out_of_date(rig, b):
+    (a := host_with_a_clock(rig, "a")).start()
+    vm = rig.vm(SMALL)
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("resumed")
+    a.step_clock(EXPIRED)
+    a.kill()
+    a.spawn()
+    wait_until(lambda: not a.process.alive or a.log.read_text().count('"ready"') > 1, "the agent")
+    if not (has_started := a.process.alive):
+        a.mend_clock()
+        a.start()
+    wait_until(lambda: a.vms() or not leaving.process.alive, "the VMM to attach")
+    with the_known_issue():
+        assert has_started

@@ -1,6 +1,6 @@
 # Hosts that are short of cores
 
-**This work is not merged yet.** It is four commits, and "What is left" says how far they are tested.
+**Only [the cure for dropped lanes](../bugs/transfer/sound-lanes-dropped-on-full-cores.md) is merged.** The rest of this page is of the four commits in the patch, and "What is left" says how far they are tested.
 
 **Problem.** Two things collapsed when the agents lacked cores. small-page-storm under `taskset` on 14 cores took four to five times as long as
 its wire needs, with the link taken for a fraction of its rate. And lanes were dropped where nothing had failed: 7 in fast-drain, and 47 in convoy.

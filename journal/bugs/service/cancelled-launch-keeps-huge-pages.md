@@ -1,11 +1,15 @@
-# A cancel during the launch leaves a named file's huge pages reserved
+# A cancel during the launch left a named file's huge pages reserved
 
-**Open.** The last release has it too.
+**Fixed.** Cost: that file has no length for a moment, so a discarded VMM that touches its memory just then ends by `SIGBUS`. A file of which the VM has only a part keeps its reserve.
 
-Found by an independent tester. QEMU's `mem-path` names a file on hugetlbfs, and the move is cancelled while that QEMU starts. It is discarded and exits, but the file keeps all its pages.
+Found by an independent tester. QEMU's `mem-path` names a file on hugetlbfs, and the move is cancelled while that QEMU starts. It was discarded and exited, but the file kept all its pages.
+A move that ended after it had claimed a VMM, and before it had allocated all pages, did the same.
 
-**Cause.** `mmap` reserves the pages for the file. A VMM that no move wants is only told to end, and a punch would free no page that was reserved and never allocated.
+**Cause.** `mmap` reserves the pages for the file. A VMM that no move wanted was only told to end, and a punch frees no page that was reserved and never allocated.
 
-**Why the plain cure was not taken.** Only truncating the file frees those. But a VMM that is left over may share its file with the one that has the VM, as after two launches by a daemon, and that VM would be lost. The agent would first have to know that nobody else maps it.
+**Fix.** Such a VMM's memory is discarded too. And discarding cuts a named file of huge pages to nothing, and gives it its length back, if the VM has all of it and some is not allocated.
 
-**Test.** `test_a_cancel_during_the_launch_frees_a_named_files_huge_pages` is expected to fail.
+**A wrong argument.** This page used to say that the agent cannot know that no other VM has the file. But the library [locks it](../security/an-incoming-vmm-emptied-a-file-in-use.md) for as long as the agent has it open, and an incoming VMM has emptied it already.
+Only two VMMs that are given the very same open file pass that lock, so the agent also leaves a file alone that another attached VMM has.
+
+**Tests.** `test_a_cancel_during_the_launch_frees_a_named_files_huge_pages`, and the two after it in [test_launched.py](../../../tests/test_launched.py).
