@@ -124,6 +124,7 @@ def test_it_says_what_it_will_do_can_be_run_twice_and_be_undone(host):
 
     said = host.run("pageferry adopt")
     assert len(steps) == 7 and all(step in said for step in steps)
+    assert "allow-cleartext-fallback" in said and "allow-cleartext-unsupported" in said
     assert host.is_adopted()
     host.assert_qemu_works()
     assert tomllib.loads(host.read(AGENT_TOML))["local"]["vmm_users"] == ["nobody", "daemon"]

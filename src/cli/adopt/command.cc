@@ -27,6 +27,7 @@ namespace fs = std::filesystem;
 using enum Error::Kind;
 
 constexpr const char* kCleartext = "/etc/pageferry/allow-cleartext-fallback";
+constexpr const char* kCleartextIfUnsupported = "/etc/pageferry/allow-cleartext-unsupported";
 
 struct Plan {
   Steps steps;
@@ -175,6 +176,11 @@ Result<Plan> plan_adopting(const Options& options) {
     plan.notes.push_back(fmt::format(
         "From then on, its move to a host that is not adopted needs libvirt's TLS, or {}.",
         kCleartext));
+    if (::access(kCleartextIfUnsupported, F_OK) != 0) {
+      plan.notes.push_back(fmt::format(
+          "A move of a domain with private memory, or with --parallel, needs libvirt's TLS, or {}.",
+          kCleartextIfUnsupported));
+    }
   }
   return plan;
 }
