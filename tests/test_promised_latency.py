@@ -1,6 +1,7 @@
 """What the target promises of a fault's wait, and real processes do not always keep.
 
-These are small copies of two scenarios. They depend on the machine, so they may also pass.
+Each test plays a small copy of a scenario that a fast machine may pass, and then a harder case,
+which misses by several times on any.
 """
 
 import json
@@ -12,24 +13,27 @@ from test_bench import LAB, bench, report_of  # noqa: F401
 pytestmark = pytest.mark.heavy
 
 
-def play(start, name):
+def play(start, name, **scenario):
     (vm,) = json.loads((LAB / "scenarios" / f"{name}.json").read_text())["vms"]
-    runner = start(vms=[vm | {"memory": "1GiB", "must": {}, "aim": {}}])
-    runner.wait()
+    runner = start(vms=[vm | {"memory": "1GiB", "must": {}, "aim": {}}], **scenario)
+    assert runner.wait() == 0
     return report_of(runner)
 
 
-@known_issue(
-    "a thread that is late between its turn and its write adds to the queue", is_certain=False
-)
+@known_issue("a late thread adds to the queue, and a fall of the link's rate takes time to find")
 def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F811
-    report = play(bench, "lone-fault-2m")
+    fall = {"at": "switchover", "do": "throttle", "gbit": 0.1, "for_ms": 100}
+    falls = [fall | {"after_ms": ms} for ms in range(200, 3000, 300)]
+    reports = [
+        play(bench, "lone-fault-2m"),
+        play(bench, "slow-link", link={"gbit": 2, "delay_us": 5000}, events=falls),
+    ]
     with the_known_issue():
-        assert report["link"]["bulk_ahead_max_kib"] <= 512
+        assert max(report["link"]["bulk_ahead_max_kib"] for report in reports) <= 512
 
 
-@known_issue("many vCPUs that fault together wait for cores, locks and copies", is_certain=False)
+@known_issue("many vCPUs that fault together wait for cores, locks and copies")
 def test_a_databases_faults_are_served_within_5_ms(bench):  # noqa: F811
-    report = play(bench, "database-2m")
+    reports = [play(bench, name) for name in ("database-2m", "thin-storm")]
     with the_known_issue():
-        assert report["vms"][0]["faults"]["p99_ms"] < 5
+        assert max(report["vms"][0]["faults"]["p99_ms"] for report in reports) < 5

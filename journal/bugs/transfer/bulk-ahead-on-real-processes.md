@@ -9,4 +9,5 @@ Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8
 
 **What is left to try.** A lane could look at the clock just before it writes, and give up a turn that has gone stale. A thread that is stopped inside `send` cannot be helped.
 
-**Test.** `test_a_fault_never_finds_more_bulk_ahead_than_the_bound` is expected to fail.
+**Test.** `test_a_fault_never_finds_more_bulk_ahead_than_the_bound` is expected to fail. To make that certain it also lets a link of 2 Gbit and 5 ms fall to 0.1 Gbit, which gave 2,464 to 3,153 KiB in eight trials.
+Planting the lateness did not serve: with every large write held for up to 10 ms, the worst moment was 331 to 794 KiB, and over the bound in only 9 of 18 runs. So late threads may explain less than we thought.

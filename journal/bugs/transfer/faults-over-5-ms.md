@@ -9,4 +9,4 @@ Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8
 
 For 300 whole pages of 2 MiB at once no fix is possible: the wire alone needs 202 ms.
 
-**Test.** `test_a_databases_faults_are_served_within_5_ms` is expected to fail.
+**Test.** `test_a_databases_faults_are_served_within_5_ms` is expected to fail. It also plays a small thin-storm, whose p99 was 52 to 184 ms in six trials, so the failure is certain.
