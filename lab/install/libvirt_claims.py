@@ -78,7 +78,7 @@ def purging_under_a_running_domain_leaves_it_and_qemu(a, b):
 
 def a_shutdown_waits_for_an_arriving_domain_without_libvirt_guests(a, b):
     b.run("systemctl disable --now libvirt-guests; systemctl stop virt-guest-shutdown.target")
-    b.run("systemctl restart pageferry-shutdown")  # These leave the host as a boot would.
+    b.run("dpkg-reconfigure pageferry-libvirt")  # As if it had been installed only now.
     a.wait_for(f"grep -a 'random pattern' {SCREEN}")
     a.run(f"{THROTTLE} 200mbit; systemd-run -q {MOVE.format('host-b')} --p2p --postcopy")
     a.wait_for("pageferry --json status demo | grep PHASE_PRECOPY")
