@@ -23,7 +23,14 @@ v1::HostRef ref_to(const Options& options) {
 
 Exit set_cordon(const Options& options, auto method, const auto& request) {
   FleetClient client = PF_TRY(FleetClient::open(options.fleet));
-  v1::HostStatus host = PF_TRY(client.order_for_host(method, request));
+  OrFailure<v1::HostStatus> answer = client.order_for_host(method, request);
+  // No cell lists a host that has been forgotten, but its own takes that order again.
+  if (options.fleet.forget && !answer && answer.error().code == kNotFound) {
+    for (auto& [cell, other] : client.order(method, request)) {
+      if (other) answer = std::move(other);
+    }
+  }
+  v1::HostStatus host = PF_TRY(std::move(answer));
   // Those of a drain that has just been ended would read as if it went on.
   if (host.state() == v1::HostStatus::STATE_READY) host.clear_departures();
   print(options.json           ? json_line(host)
