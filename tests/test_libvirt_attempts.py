@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 
@@ -12,6 +13,7 @@ from libvirt import NATIVE, LoadedDomain, Move
 from rig import wait_until
 from test_libvirt import CRAWL, booted, moved
 from test_libvirt_fleet import VIRSH_MIGRATE
+from test_libvirt_second_attempt import kill
 
 cloud = test_libvirt.cloud
 pytestmark = pytest.mark.heavy
@@ -31,9 +33,12 @@ NVME = (
 )
 
 
+def scrape(host):
+    return subprocess.check_output([*host.wrapper, sys.executable, "-c", SCRAPE], text=True)
+
+
 def counted(host, series):
-    text = subprocess.check_output([*host.wrapper, sys.executable, "-c", SCRAPE], text=True)
-    return float(re.search(rf"^{re.escape(series)} (\S+)$", text, re.M)[1])
+    return float(re.search(rf"^{re.escape(series)} (\S+)$", scrape(host), re.M)[1])
 
 
 def listed(host):
@@ -152,3 +157,22 @@ def test_a_dry_run_promises_no_domain_that_qemu_cannot_migrate(rig, cloud):
     assert "QEMU cannot migrate db1" in alpha.agent.cli("list", "--vms").stdout
     refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert refused.returncode == 5 and "nvme" in refused.stderr
+
+
+def test_the_alerts_series_show_a_domain_that_qemus_own_migration_freezes_and_loses(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=SETTINGS)
+    domain = booted(cloud)
+    Move(domain, alpha, beta, "--parallel", "--bandwidth", 1).await_progress()
+    beta.signal_libvirtd(signal.SIGSTOP)
+    try:
+        alpha.virsh("migrate-setmaxdowntime", "db1", 60000)
+        alpha.virsh("migrate-setspeed", "db1", 10000)
+        stuck = r'^pageferry_migration_waiting\{.*phase="handover".*vm="db1"\} 1$'
+        wait_until(lambda: re.search(stuck, scrape(alpha), re.M), "its wait", every=0.2)
+        kill(beta)
+        kill(alpha)
+    finally:
+        beta.signal_libvirtd(signal.SIGCONT)
+    unknown = 'pageferry_last_migration_timestamp_seconds{result="unknown"}'
+    wait_until(lambda: unknown in scrape(alpha), "its ending", every=0.2)
+    assert "pageferry_migration_waiting{" not in scrape(alpha)

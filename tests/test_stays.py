@@ -11,6 +11,7 @@ from relay import Relay, nothing
 from rig import wait_until
 from staging import SMALL, Staged, restart
 from support import assert_runs_on, is_stopped
+from test_metrics import scrape, scraped_host
 from wire import Stage
 
 
@@ -28,7 +29,12 @@ def test_a_resume_that_fails_at_the_source_is_tried_again(rig, a, b, fails):
         move.assert_stays("cancelled")
 
 
-def test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_it(rig, a, b):
+def test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_it(rig, b):
+    def stuck():
+        series = scrape(a.endpoint.address).items()
+        return sum(n for it, n in series if "_waiting{" in it and 'phase="handover"' in it)
+
+    a = scraped_host(rig, "a")
     with Staged(rig, a, b) as move:
         move.reach("loaded").cut_off()
         move.leaving.ask("on", point="resume", action="fail")
@@ -45,10 +51,12 @@ def test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_i
         restart(a)
         wait_until(lambda: [v for v in a.vms().values() if v.state == "running"], "the VMM")
         assert a.status(move.id).still_paused and not move.leaving.events("resumed")
+        assert stuck() == 1
 
         wait_until(lambda: a.cli("cancel", move.vm.name).returncode == 0, "the VMM to answer")
         assert a.cli("status", "--watch", move.id).returncode == 11
         move.assert_stays("cancelled")
+        assert not stuck()
 
 
 @pytest.mark.heavy

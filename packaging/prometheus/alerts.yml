@@ -83,10 +83,13 @@ groups:
         annotations:
           summary: Faults on {{ $labels.page }} pages are slow on {{ $labels.instance }}.
 
+      # The difference comes first, since a restart may show as a reset of only one of the two.
       - alert: PageferryBlackoutLong
         expr: >
-          increase(pageferry_blackout_duration_seconds_count[15m])
-          > ignoring (le) increase(pageferry_blackout_duration_seconds_bucket{le=~"1(\\.0)?"}[15m])
+          increase((
+            pageferry_blackout_duration_seconds_count
+            - ignoring (le) pageferry_blackout_duration_seconds_bucket{le=~"1(\\.0)?"}
+          )[15m:]) > 0
         labels: {severity: warning}
         annotations:
           summary: A VM that left {{ $labels.instance }} was paused for over a second.
@@ -143,8 +146,14 @@ groups:
         annotations:
           summary: The planner on {{ $labels.instance }} cannot be scraped.
 
+      # A planner that is down has no series, so its cell is taken from those that it had.
       - alert: PageferryCellWithoutPlanner
-        expr: sum by (cell) (pageferry_planner_active) == 0
+        expr: >
+          (
+            sum by (cell) (pageferry_planner_active)
+            or 0 * max by (cell) (last_over_time(pageferry_planner_active[7d]))
+              and on () up{job="pageferry-planner"} == 0
+          ) == 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -157,6 +157,20 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "A VM that left a was paused for over a second."}
 
+  # Both agents restart and end a move between two scrapes. Only a's was long.
+  - interval: 1m
+    input_series:
+      - {series: 'pageferry_blackout_duration_seconds_count{instance="a"}', values: 1 1 1}
+      - {series: 'pageferry_blackout_duration_seconds_bucket{instance="a",le="1"}', values: 1 1 0}
+      - {series: 'pageferry_blackout_duration_seconds_count{instance="b"}', values: 2 2 1}
+      - {series: 'pageferry_blackout_duration_seconds_bucket{instance="b",le="1"}', values: 1 1 1}
+    alert_rule_test:
+      - alertname: PageferryBlackoutLong
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A VM that left a was paused for over a second."}
+
   - interval: 1m
     input_series:
       - {series: 'pageferry_reconnects_total{instance="a",role="source"}', values: 0+28x15}
@@ -276,6 +290,18 @@ tests:
     alert_rule_test:
       - alertname: PageferryCellWithoutPlanner
         eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, cell: east}
+            exp_annotations: {summary: "No planner of cell east is active."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'pageferry_planner_active{cell="east",instance="a"}', values: 1 stale}
+      - {series: 'up{job="pageferry-planner",instance="a"}', values: 1 0x20 stale}
+    alert_rule_test:
+      - {alertname: PageferryCellWithoutPlanner, eval_time: 30m} # It has been retired.
+      - alertname: PageferryCellWithoutPlanner
+        eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: warning, cell: east}
             exp_annotations: {summary: "No planner of cell east is active."}
