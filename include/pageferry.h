@@ -55,7 +55,8 @@ typedef struct pageferry_callbacks {
   /* Writes all of the paused VM that is not memory, with pageferry_state_append(). */
   int (*save)(void* context, pageferry_state* state);
   /* Takes in what the source saved. It may touch guest memory, but the VM is not ours yet: it must
-   * not run, or be seen from outside. If this fails, the VM runs on at the source. */
+   * not run, or be seen from outside. If this fails, the VM runs on at the source. If the VMM there
+   * has died, the VM waits for `pageferry retry` and another VMM here. */
   int (*load)(void* context, const void* state, size_t length);
   /* Runs the VM. If this fails at the destination, it is called again every second, until it
    * succeeds or an operator gives the VM up. */
@@ -132,7 +133,11 @@ enum {
    * and the VMM then dies. It gains no speed. It is off because a call that is left out can have a
    * stale copy run. Set it if every start and reset passes one place. See
    * journal/bugs/ownership/only-copy-refused-over-a-disk.md. */
-  PAGEFERRY_TELLS_OF_RUN = 1 << 4
+  PAGEFERRY_TELLS_OF_RUN = 1 << 4,
+  /* Only for a boot with `why_no_fence`. That fence does not show the VM's last run, and so cannot
+   * tell whether it has ended. A host that the VM has left then treats it as one without a fence.
+   */
+  PAGEFERRY_FENCE_MISSED_A_RUN = 1 << 5
 };
 
 /* The rest, up to pageferry_options, is only for a VM whose migrations a manager such as libvirt
@@ -321,6 +326,14 @@ const void* pageferry_state_data(const pageferry_state* state, size_t* length);
  * dies before `save` has returned, the VM is then kept for an operator's `retry`, and is not lost.
  * With 0: that state must never run after all. */
 void pageferry_state_keep(pageferry_state* state, int keeps);
+
+/* What such a fence needs to know in `save`, `load` and `resume`. Each is 0 if it is not known. */
+typedef struct pageferry_move {
+  uint64_t id;                     /* It tells apart two pauses with the same state. */
+  uint64_t resuming_attempt;       /* At a destination that has been told to resume. */
+  uint64_t attempt_that_never_ran; /* At a source, once a destination has proved that. */
+} pageferry_move;
+pageferry_move pageferry_latest_move(pageferry_vm* vm);
 
 /* Returns 1 if the whole page at `address` is on this host and known to be good, and 0 if touching
  * it would wait for the source. It takes no lock and makes no system call, so any thread may ask

@@ -179,6 +179,7 @@ def test_a_vm_that_was_rightly_booted_since_attaches_to_the_next_agent(rig, a, b
     end(moved(vm, a, b))
     wait_until(lambda: not b.vms(), "the VMM to go")
     booted_again = rig.vm(SMALL, name=vm.name).boot(a)
+    assert b.cli("abandon", vm.name, "--not-running-elsewhere").returncode == 0
     rig.vm(spec("32MiB", "4KiB"), name=vm.name).boot(b)
     a.kill()
     a.start()

@@ -232,11 +232,20 @@ def assert_is_no_second_copy(rig, trip, host):
         assert not second
 
 
-@known_issue("no host knows of a cold boot on another")
-def test_no_boot_after_a_cold_boot_on_an_earlier_host(rig, a, b):
-    end((trip := Trip(rig, a, b, rig.host("c"))).vmm)
-    boot(rig, trip, a)
-    assert_is_no_second_copy(rig, trip, b)
+@pytest.mark.parametrize("at", ["b", "c"])
+def test_no_boot_after_a_cold_boot_on_an_earlier_host(rig, a, b, at):
+    end((trip := Trip(rig, a, b, c := rig.host("c"))).vmm)
+    again = boot(rig, trip, a)
+    assert_no_boot(rig, trip, b if at == "b" else c, "has moved to a and runs there")
+    a.kill(), end(again)
+    assert_runs_on(boot(rig, trip, c))
+
+
+@known_issue("no host knows of a cold boot on one that the VM never left")
+def test_nor_after_one_on_a_new_host(rig, a, b):
+    end((trip := Trip(rig, a, b)).vmm)
+    boot(rig, trip, rig.host("c"))
+    assert_is_no_second_copy(rig, trip, a)
 
 
 @known_issue("a host that loses both its power and its disk forgets where VMs went")
@@ -248,12 +257,18 @@ def test_nor_after_a_reboot_with_an_empty_disk(rig, a, b):
     assert_is_no_second_copy(rig, trip, a)
 
 
-@known_issue("two VMs of one name share a record")
 def test_nor_once_a_namesake_has_come_and_gone(rig, a, b):
     trip = Trip(rig, a, b)
     (namesake := rig.vm(SMALL, name=trip.vm.name)).boot(c := rig.host("c"))
     end(moved(namesake, c, a))
-    assert_is_no_second_copy(rig, trip, a)
+    assert_no_boot(rig, trip, a, "has moved to b and runs there")
+
+
+@pytest.mark.parametrize("at", ["a", "c"])
+def test_a_vm_that_has_come_round_needs_no_word_of_the_first_host_on_its_way(rig, a, b, at):
+    end((trip := Trip(rig, a, b, c := rig.host("c"), a)).vmm)
+    b.kill()
+    assert_runs_on(boot(rig, trip, a if at == "a" else c))
 
 
 def test_a_vm_that_has_lost_its_fence_leaves_as_one_without(rig, monkeypatch):
@@ -266,12 +281,22 @@ def test_a_vm_that_has_lost_its_fence_leaves_as_one_without(rig, monkeypatch):
     assert_no_boot(rig, trip, a, "no agent is here to ask")
 
 
-@known_issue("a source does not learn that its destination lacks the fence")
-def test_so_does_one_whose_destination_has_none(rig, monkeypatch):
-    fence = share_a_fence(rig, monkeypatch)
+@pytest.mark.parametrize("down", ["a", "b"])
+@pytest.mark.parametrize("there", ["missing", "its own"])
+def test_so_does_one_whose_destination_has_none(rig, monkeypatch, there, down):
+    ((fence := share_a_fence(rig, monkeypatch)) / "its own").mkdir()
     trip = Trip(rig, a := rig.host("a"))
-    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence / "missing"))
-    moved(trip.vm, a, rig.host("b"))
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence / there))
+    moved(trip.vm, a, b := rig.host("b"))
+    await_no_notice(a)
     monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
-    a.kill()
-    assert_is_no_second_copy(rig, trip, a)
+    (a if down == "a" else b).kill()
+    assert_no_boot(rig, trip, a, "no agent is here" if down == "a" else "has not ruled that out")
+
+
+def test_a_boot_that_lacks_the_fence_is_not_left_to_it(rig, monkeypatch):
+    fence = share_a_fence(rig, monkeypatch)
+    trip = Trip(rig, a := rig.host("a"), b := rig.host("b"))
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence / "not mounted"))
+    b.kill()
+    assert_no_boot(rig, trip, a, "has not ruled that out")

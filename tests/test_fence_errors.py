@@ -84,3 +84,14 @@ def test_a_guest_runs_only_once_the_mark_on_its_image_is_flushed(rig, a, b, monk
         assert not move.arriving.events("resumed")
         switch.unlink()
         move.assert_moves()
+
+
+def test_a_vm_that_resumed_on_read_only_storage_moves_once_that_is_mended(rig, storage, a, b):
+    switch = on_storage(rig, storage, a, "read-only")
+    with Staged(rig, a, b) as move:
+        move.reach("pause")
+        switch.touch()
+        move.go_on()
+        assert "cannot be used" in move.assert_stays("failed").reason
+    switch.unlink()
+    moved(move.vm, a, rig.host("c"))

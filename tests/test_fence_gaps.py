@@ -36,7 +36,6 @@ def leave_to_the_keeper(a, b, leaving, arriving, move, relay):
     return move
 
 
-@known_issue("a state that is first loaded in a later pause with the same bytes passes the fence")
 def test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes(rig, a, b, directory):
     c, d, start = rig.host("c"), rig.host("d"), c_vmm(rig, "small_vmm.c")
 
@@ -60,8 +59,7 @@ def test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes(rig, a, 
             stale = attached(b, "incoming")
             a.retry(move)
             b.wait(move, lambda now: stale.events("resumed") or "would run twice" in str(now))
-            with the_known_issue():
-                assert not stale.events("resumed")
+            assert not stale.events("resumed")
 
 
 @pytest.fixture
@@ -82,7 +80,6 @@ def test_a_boot_below_a_snapshot_counts_with_the_released_adapter(rig, a, disk, 
         assert is_refused(lambda: vm.monitor.execute("cont"))
 
 
-@known_issue("a destination that dies between two marks has the only copy refused")
 def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a, b):
     images = [create(rig.directory / f"{name}.qcow2") for name in ("first", "second")]
     options = [word for image in images for word in ("-drive", f"file={image},if=virtio")]
@@ -96,8 +93,7 @@ def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a,
         wait_until(
             lambda: "is stale" in leaving.log.read_text() or leaving.count() != before, "a try"
         )
-        with the_known_issue():
-            assert leaving.count() != before
+        assert leaving.count() != before
 
 
 @known_issue("a boot gets in while the storage has dropped the VM's lock")
@@ -107,7 +103,6 @@ def test_no_boot_gets_in_while_the_lock_is_gone(rig, a, b, directory):
         assert refused
 
 
-@known_issue("two fresh copies that start at once beside a reader's lock both run")
 def test_of_two_copies_beside_a_reader_only_one_starts(rig, a, b, directory):
     options = "-drive", f"file={create(rig.directory / 'disk')},if=virtio,file.locking=off"
     switch = on_storage(rig, directory, a, "frozen")
@@ -120,5 +115,4 @@ def test_of_two_copies_beside_a_reader_only_one_starts(rig, a, b, directory):
         await_hang(switch)
         refused = is_refused(lambda: second.monitor.execute("cont"))
         switch.unlink()
-        with the_known_issue():
-            assert refused or slow.result()
+        assert refused or slow.result()

@@ -130,7 +130,8 @@ void Arrivals::hand_to(Migration& migration, Greeted greeted) {
 std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
                                                     const std::string& peer) {
   const std::string vm(hello.vm.view());
-  if (whereabouts::is_question(hello)) return whereabouts::answer(host_, roster_, attendance_, vm);
+  if (whereabouts::is_question(hello))
+    return whereabouts::answer(host_, roster_, attendance_, hello, peer);
   Result<wire::Prospect> known = prospect_for(host_, hello, peer);
   if (!known && known.error().kind == Error::Kind::kNotFound) return std::nullopt;
   if (!known) return reject(true, known.error().message);

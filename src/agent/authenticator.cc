@@ -67,6 +67,14 @@ Result<> Authenticator::check(const VmmSession& vmm) const {
   return check_id_is_its_own(vmm);
 }
 
+Result<> Authenticator::check_asker(pid_t process, uid_t user, const vmm::MayBoot& question) const {
+  if (question.ticket != Ticket{}) {
+    auto qemu = domains_.qemu_of(question.name, process).value_or(std::nullopt);
+    if (qemu && process != 0 && qemu->pid == process) return {};
+  }
+  return check_caller(process, user, question.name);
+}
+
 Result<Ticket> Authenticator::ticket_of(const VmmSession& vmm, const Record& migration) const {
   std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));
   if (!qemu) return vmm.ticket();

@@ -22,6 +22,8 @@ class Authenticator {
   Result<> check(const VmmSession& vmm) const;
   // The same for a process that has yet to become a VMM, and has no manager.
   Result<> check_caller(pid_t process, uid_t user, const std::string& vm) const;
+  // One that asks whether it may boot can also be about to become a domain's QEMU.
+  Result<> check_asker(pid_t process, uid_t user, const vmm::MayBoot& question) const;
 
   // The ticket that the VMM has in that migration, which must be the same at both ends. A domain's
   // follows from the UUID that libvirtd has for it, so this may wait for libvirtd, and its QEMU has

@@ -23,9 +23,25 @@ Result<> Boots::admit(const Vm& vm) {
   return {};
 }
 
-Result<> Boots::check(const std::string& vm, pid_t caller) {
-  PF_TRY(look({host_.config.local.vmm_socket, vm, vmm::kNoVmmYet}, caller));
-  return host_.vms.check_has_no_twin(vm);
+Result<> Boots::check(const vmm::MayBoot& question, pid_t caller) {
+  if (question.ticket != Ticket{}) return check_managed(question);
+  PF_TRY(look({.socket = host_.config.local.vmm_socket,
+               .vm = question.name,
+               .vmm = vmm::kNoVmmYet,
+               .is_unfenced = question.is_unfenced},
+              caller));
+  return host_.vms.check_has_no_twin(question.name);
+}
+
+// A manager moves its VMs unseen too, and has to be able to start them when another host is lost.
+Result<> Boots::check_managed(const vmm::MayBoot& question) {
+  const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
+  if (!left || left->ticket != question.ticket) return {};
+  auto [kind, text] = whereabouts::search(host_, question.name, *left);
+  if (kind == whereabouts::Finding::Kind::kRuns)
+    return vmm::refuse_as_departed(question.name, text);
+  std::ignore = host_.departures.forget_unless_changed(question.name, left);
+  return {};
 }
 
 Result<> Boots::forget_departure(const std::string& vm) {
@@ -57,8 +73,9 @@ Result<std::optional<Departure>> Boots::look(const vmm::Boot& boot, pid_t caller
   PF_TRY(check_notices(boot, roster_.records()));
   if (boot.may_have_begun) return std::nullopt;
   PF_TRY(check_is_not_expected(boot.vm, caller));
+  if (boot.is_unfenced) host_.departures.note_no_fence(boot.vm, std::nullopt);
   std::optional<Departure> left = PF_TRY(host_.departures.find(boot.vm));
-  if (left) PF_TRY(check_runs_nowhere(boot.vm, *left));
+  if (left && left->ticket == Ticket{}) PF_TRY(check_runs_nowhere(boot.vm, *left));
   return left;
 }
 
@@ -79,7 +96,7 @@ Result<> Boots::check_runs_nowhere(const std::string& vm, const Departure& left)
         vm, fmt::format("was sent to {}, and a boot has been refused here since", left.peer));
   }
   auto [kind, text] = whereabouts::search(host_, vm, left);
-  if (kind == kNowhere || (kind == kUnknown && left.refuses == kIfItRuns)) return {};
+  if (kind == kNowhere || (kind == kUnknown && !left.needs_denial())) return {};
   host_.departures.make_firm(vm);
   return vmm::refuse_as_departed(vm, text);
 }

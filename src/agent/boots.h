@@ -15,7 +15,7 @@ class Boots {
   Result<> admit(const Vm& vm);
 
   // Answers as admit() would, for an authenticated process that has yet to become the VMM.
-  Result<> check(const std::string& vm, pid_t caller);
+  Result<> check(const vmm::MayBoot& question, pid_t caller);
 
   // As that of Control.
   Result<> forget_departure(const std::string& vm);
@@ -25,6 +25,7 @@ class Boots {
   // Returns the record of the VM's departure, if it has one that need not keep this boot away.
   Result<std::optional<vmm::Departure>> look(const vmm::Boot& boot, pid_t caller);
   Result<> check_is_not_expected(const std::string& vm, pid_t caller);
+  Result<> check_managed(const vmm::MayBoot& question);
   Result<> check_runs_nowhere(const std::string& vm, const vmm::Departure& left);
   Result<> check_notices(const vmm::Boot& boot, std::span<const Record> under_way) const;
   void take_down_void_notices(const vmm::Boot& boot);

@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "agent/dry_run/inquiry.h"
+#include "agent/observing/status.h"
 #include "core/ownership/staleness.h"
+#include "net/endpoint.h"
 #include "os/random.h"
 
 namespace pageferry::whereabouts {
@@ -20,11 +22,16 @@ constexpr Duration kPatience = 3s;
 constexpr Duration kBetweenQuestions = 100ms;
 constexpr size_t kMostHops = 32;
 
-// No frame has a field for the next host, so a Reject's reason has it behind this word.
+// No frame has a field for the next host, so a Reject's reason has it behind one of these words.
 constexpr std::string_view kReferral = "sent-on";
+constexpr std::string_view kLead = "may-be-on";
+// Nor for the asking host's address, which the traits have behind this.
+constexpr std::string_view kAsker = "=asker=";
 
 wire::Reject referral_to(const Departure& next) {
-  std::string text = fmt::format("{} {} #{} {}", kReferral, next.address, next.move, next.peer);
+  const bool is_lead = next.refuses == Departure::Refuses::kIfItRuns && !next.move.empty();
+  std::string text =
+      fmt::format("{} {} #{} {}", is_lead ? kLead : kReferral, next.address, next.move, next.peer);
   return {true, std::string_view(text)};
 }
 
@@ -33,11 +40,43 @@ std::optional<Departure> referral_in(const Error& rejection) {
   std::string word;
   std::istringstream words(rejection.message);
   words >> word >> next.address >> next.move >> std::ws;
-  if (word != kReferral || !std::getline(words, next.peer)) return {};
+  if ((word != kReferral && word != kLead) || !std::getline(words, next.peer)) return {};
+  if (word == kLead) next.refuses = Departure::Refuses::kIfItRuns;
   return next;
 }
 
 wire::Reject not_yet(std::string_view why) { return {false, why}; }
+
+// It may lack the host, which is then reached at the name in its certificate.
+std::string own_address(const Config& config) {
+  const std::string& listen = config.link.listen;
+  const bool is_any = listen == "0.0.0.0" || listen == "::";
+  const std::string& host = is_any || !config.fleet.address.empty() ? config.fleet.address : listen;
+  return fmt::format("{}{} {}", kAsker, config.link.urgent_port, host);
+}
+
+// Whoever follows the VM here later is sent on to the asker.
+void note_asker(Host& host, const wire::Hello& question, const std::string& peer) {
+  const std::string vm(question.vm.view());
+  if (!question.traits.starts_with(kAsker) || host.history->of_vm(vm).empty()) return;
+  uint16_t port = 0;
+  std::string name = peer;
+  std::istringstream(question.traits.substr(kAsker.size(), kMaxHostBytes)) >> port >> name;
+  const std::string address = join_host_port(name, port);
+  if (!parse_host_port(address, 0)) return;
+  host.departures.note_lead(vm, {.move = to_string(question.id),
+                                 .peer = peer,
+                                 .address = address,
+                                 .refuses = Departure::Refuses::kIfItRuns,
+                                 .ticket = question.ticket});
+}
+
+// A domain of that name with another UUID is another VM.
+bool runs_a_namesake(Host& host, const std::string& vm, Ticket ticket) {
+  if (ticket == Ticket{}) return false;
+  const Result<Vm> running = host.vms.find_running(vm);
+  return running && (*running)->ticket() != ticket;
+}
 
 Result<bool> ask_once(const Host& host, const std::string& vm, const Departure& to,
                       Instant deadline) {
@@ -48,6 +87,8 @@ Result<bool> ask_once(const Host& host, const std::string& vm, const Departure& 
                           .epoch = wire::kLastEpoch,
                           .vm = std::string_view(vm),
                           .shapes = {{kBlockBytes, kBlockBytes}},
+                          .ticket = to.ticket,
+                          .traits = own_address(host.config),
                           .purpose = wire::Purpose::kDryRun};
   auto rest = [&](Instant) { return now() < deadline ? Result<>() : fail("no answer"); };
   return PF_TRY(ask(host, route, Channel::kUrgent, hello, rest)).prospect.runs_vm;
@@ -80,18 +121,23 @@ bool has_move(Roster& roster, const std::string& vm, bool (*is_such)(const Recor
 Finding search(const Host& host, const std::string& vm, const Departure& departure) {
   const Instant deadline = now() + kPatience;
   std::set<std::string> followed;
+  bool follows_a_lead = false;
   for (Departure to = departure;;) {
     Result<bool> runs = ask_until(host, vm, to, deadline);
     if (runs && !*runs) return {kNowhere};
     if (runs) return {kRuns, fmt::format("has moved to {} and runs there", to.peer)};
     std::optional<Departure> next = referral_in(runs.error());
-    if (!next || followed.size() == kMostHops)
+    const bool is_dead_end = !next || followed.size() == kMostHops;
+    if (is_dead_end && follows_a_lead) return {kNowhere};
+    if (is_dead_end)
       return {kUnknown, fmt::format("was sent to {}, which has not ruled that out: {}", to.peer,
                                     runs.error().message)};
     // A VM that was lost on its way back leaves a circle. Had it come round, that record would have
     // gone.
     if (!followed.insert(next->text()).second) return {kNowhere};
+    follows_a_lead |= !next->needs_denial();
     to = *next;
+    to.ticket = departure.ticket;
   }
 }
 
@@ -106,17 +152,23 @@ bool runs_here(Host& host, Roster& roster, const std::string& vm) {
   return host.vms.runs(vm, /*or_receives=*/has_come);
 }
 
-wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const std::string& vm) {
+wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const wire::Hello& question,
+                   const std::string& peer) {
+  const std::string vm(question.vm.view());
   const Result<> heard = attendance.check_has_heard_from(vm);
   const bool was_coming = has_move(roster, vm, may_hold_copy);
-  if (runs_here(host, roster, vm)) return wire::Prospect{.runs_vm = true};
+  if (runs_here(host, roster, vm) && !runs_a_namesake(host, vm, question.ticket))
+    return wire::Prospect{.runs_vm = true};
   if (!heard) return not_yet(heard.error().message);
   if (was_coming || has_move(roster, vm, may_hold_copy))
     return not_yet("a move of it is open there");
   Result<std::optional<Departure>> left = host.departures.find(vm);
   if (!left) return not_yet(left.error().message);
   const std::optional<Departure>& next = *left;
-  if (!next) return wire::Prospect{};
+  if (!next) {
+    note_asker(host, question, peer);
+    return wire::Prospect{};
+  }
   if (next->address.empty())
     return wire::Reject{true, std::string_view("it does not know where it is")};
   return referral_to(*next);

@@ -15,7 +15,8 @@ Exit run(const Options& options) {
   PF_TRY(validate_vm_name(options.target));
   // QEMU may "repair" the image of a VM that runs elsewhere as soon as it opens it.
   if (!incoming) {
-    Result<> may = vmm::ask_whether_it_may_boot(qemu::usual_vmm_socket(), options.target);
+    Result<> may =
+        vmm::ask_whether_it_may_boot({qemu::usual_vmm_socket(), options.target, vmm::kNoVmmYet});
     if (!may) return give_up(ExitCode::kRefused, "{}", may.error().message);
   }
   PF_TRY(qemu::exec_qemu(options.command, options.target, incoming, qemu::own_adapter()));

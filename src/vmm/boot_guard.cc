@@ -23,12 +23,13 @@ std::unexpected<Error> refuse_as_handed_over(const std::string& vm, const Notice
               vm, notice.move);
 }
 
-Result<> check_has_not_left(const std::filesystem::path& socket, const std::string& vm) {
-  std::optional<Departure> left = PF_TRY(Departure::read(Departure::folder_beside(socket), vm));
-  if (!left || left->refuses == Departure::Refuses::kIfItRuns) return {};
+Result<> check_has_not_left(const Boot& boot) {
+  auto left = PF_TRY(Departure::read(Departure::folder_beside(boot.socket), boot.vm));
+  if (left && boot.is_unfenced) left->note_no_fence();
+  if (!left || !left->needs_denial()) return {};
   return fail(kRefused,
               "{} would run twice if {} has it, and no agent is here to ask; start the agent first",
-              vm, left->peer);
+              boot.vm, left->peer);
 }
 
 }  // namespace
@@ -83,7 +84,7 @@ Result<> look_before_calling(const Boot& boot) {
 
 Result<> check_own_boot(const Boot& boot, bool was_admitted) {
   PF_TRY(check_may_boot(boot, [&](const std::string&) { return !was_admitted; }));
-  return was_admitted ? Result<>() : check_has_not_left(boot.socket, boot.vm);
+  return was_admitted ? Result<>() : check_has_not_left(boot);
 }
 
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "base/ids.h"
 #include "vmm/presence.h"
 
 // Whether a VM may be booted on this host, by what lies beside the agent's socket. The agent asks
@@ -19,6 +20,9 @@ struct Boot {
   PresenceId vmm = 0;
   // The VMM may be running the VM already. A refusal would then only hide that from a kept copy.
   bool may_have_begun = false;
+  // Its fence has missed the VM's last run, and so cannot tell whether that has ended.
+  bool is_unfenced = false;
+  Ticket ticket;
 };
 
 // Whether that move still counts, though neither a VMM nor a keeper of it can be seen.

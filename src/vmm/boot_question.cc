@@ -16,7 +16,7 @@ Result<Message> ask_agent(const Boot& boot) {
   auto left = PF_TRY(Departure::read(Departure::folder_beside(boot.socket), boot.vm));
   Instant deadline = now() + (left ? kPatienceAfterADeparture : kPatience);
   Fd socket = PF_TRY(connect_to_agent(boot.socket));
-  PF_TRY(send(socket, MayBoot{boot.vm}));
+  PF_TRY(send(socket, MayBoot{boot.vm, boot.is_unfenced, boot.ticket}));
   for (pollfd readable{.fd = socket.get(), .events = POLLIN}; now() < deadline;) {
     wait_for({&readable, 1}, deadline);
     Received answer = receive(socket);
@@ -26,17 +26,28 @@ Result<Message> ask_agent(const Boot& boot) {
   return fail("no answer");
 }
 
+// An agent of the last release says that it does not know the question, and decides later.
+Result<> check_verdict(const Result<Message>& answer) {
+  const auto* verdict = answer ? std::get_if<BootVerdict>(&*answer) : nullptr;
+  if (verdict == nullptr || !verdict->refusal) return {};
+  return fail(Error::Kind::kRefused, "the agent refused the VM: {}", *verdict->refusal);
+}
+
 }  // namespace
 
-Result<> ask_whether_it_may_boot(const std::filesystem::path& socket, const std::string& vm) {
-  const Boot boot{socket, vm, kNoVmmYet};
+Result<> ask_whether_it_may_boot(const Boot& boot) {
   PF_TRY(look_before_calling(boot));
-  // An agent of the last release says that it does not know the question, and decides later.
-  Result<Message> answer = ask_agent(boot);
-  const auto* verdict = answer ? std::get_if<BootVerdict>(&*answer) : nullptr;
-  if (verdict != nullptr && verdict->refusal)
-    return fail(Error::Kind::kRefused, "the agent refused the VM: {}", *verdict->refusal);
+  const Result<Message> answer = ask_agent(boot);
+  PF_TRY(check_verdict(answer));
   return check_own_boot(boot, answer.has_value());
+}
+
+Result<> ask_if_it_has_left(const Boot& boot) {
+  const std::optional<Departure> left =
+      Departure::read(Departure::folder_beside(boot.socket), boot.vm).value_or(std::nullopt);
+  if (!left || left->ticket != boot.ticket) return {};
+  const bool is_misjudged = boot.is_unfenced && left->refuses == Departure::Refuses::kUnlessFenced;
+  return is_misjudged || boot.ticket != Ticket{} ? check_verdict(ask_agent(boot)) : Result<>();
 }
 
 }  // namespace pageferry::vmm

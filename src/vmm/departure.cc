@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 3> kWords = {"fenced", "ask", "firm"};
+constexpr std::array<std::string_view, 4> kWords = {"lead", "fenced", "ask", "firm"};
 constexpr size_t kMostBytes = 1024;
 
 // The agent makes links, which need no room for data. One that has come from the disk is a file.
@@ -38,8 +38,9 @@ Result<std::optional<std::string>> read_text(const fs::path& file) {
 }  // namespace
 
 std::string Departure::text() const {
-  return fmt::format("{} {} {}\n{} {}", bytes, address.empty() ? "-" : address, peer,
-                     kWords.at(std::to_underlying(refuses)), move);
+  return fmt::format("{} {} {}\n{} {}{}", bytes, address.empty() ? "-" : address, peer,
+                     kWords.at(std::to_underlying(refuses)), move,
+                     ticket == Ticket{} ? "" : fmt::format(" {}", ticket.value));
 }
 
 Departure Departure::parse(const std::string& text) {
@@ -51,7 +52,7 @@ Departure Departure::parse(const std::string& text) {
   if (departure.address == "-") departure.address.clear();
   // The last release writes only the first line, and leaves it when the VM comes back.
   if (words.eof()) departure.refuses = Refuses::kIfItRuns;
-  words >> refuses >> departure.move;
+  words >> refuses >> departure.move >> departure.ticket.value;
   if (const auto* word = std::ranges::find(kWords, refuses); word != kWords.end())
     departure.refuses = static_cast<Refuses>(word - kWords.begin());
   return departure;

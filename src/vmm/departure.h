@@ -4,17 +4,19 @@
 #include <optional>
 #include <string>
 
+#include "base/ids.h"
 #include "base/result.h"
 
 namespace pageferry::vmm {
 
-// The record that a VM without a manager may run on another host. There is one for each name,
+// The record that a VM may run on another host. There is one for each name,
 // beside the agent's socket, and anyone can read it. It never expires. The agent keeps them, as
 // agent/host/departures.h says.
 struct Departure {
   // When it refuses a boot.
   enum class Refuses : uint8_t {
-    kIfItRuns,      // If another host says so. The VM has a fence for the rest.
+    kIfItRuns,      // If another host says so. It is only a lead, and never asks for a word.
+    kUnlessFenced,  // The same, until a boot finds that its fence has missed the VM's last run.
     kUnlessDenied,  // Unless the hosts that the VM went to say that they do not have it.
     kAlways,        // It has refused one. Only an operator's word or the VM's return removes it.
   };
@@ -24,7 +26,12 @@ struct Departure {
   std::string address;  // With the port. It is empty if there is nobody to ask.
   uint64_t bytes = 0;   // For an agent of the last release, which compares the VM's size.
   Refuses refuses = Refuses::kAlways;
+  Ticket ticket;  // As its VMM presented it, if it has a manager.
 
+  void note_no_fence() {
+    if (refuses == Refuses::kUnlessFenced) refuses = Refuses::kUnlessDenied;
+  }
+  bool needs_denial() const { return refuses >= Refuses::kUnlessDenied; }
   bool operator==(const Departure&) const = default;
 
   std::string text() const;

@@ -68,8 +68,11 @@ Result<> Departures::write(const std::string& name, const std::string& text) {
 
 Result<> Departures::note(const std::string& vm, Departure departure, bool is_picked_up) {
   return change(vm, [&](Slot& record) {
+    if (record && record->needs_denial() && departure.refuses == kIfItRuns) return;
     bool is_its_own = record && record->move == departure.move;
-    if (is_picked_up && record && !record->move.empty() && !is_its_own) return;
+    const bool outranks_it =
+        record && record->refuses == kIfItRuns && departure.refuses != kIfItRuns;
+    if (is_picked_up && record && !record->move.empty() && !is_its_own && !outranks_it) return;
     // A VMM that has gone, or has only just attached again, does not tell of its fence.
     if (is_its_own && (is_picked_up || record->refuses == kAlways))
       departure.refuses = record->refuses;
@@ -77,10 +80,15 @@ Result<> Departures::note(const std::string& vm, Departure departure, bool is_pi
   });
 }
 
-void Departures::note_no_fence(const std::string& vm, const std::string& move) {
+void Departures::note_no_fence(const std::string& vm, const std::optional<std::string>& move) {
   std::ignore = change(vm, [&](Slot& record) {
-    if (record && record->move == move && record->refuses == kIfItRuns)
-      record->refuses = kUnlessDenied;
+    if (record && (!move || record->move == move)) record->note_no_fence();
+  });
+}
+
+void Departures::note_lead(const std::string& vm, const Departure& lead) {
+  std::ignore = change(vm, [&](Slot& record) {
+    if (!record) record = lead;
   });
 }
 
@@ -99,8 +107,11 @@ void Departures::make_firm(const std::string& vm) {
   });
 }
 
-Result<> Departures::forget(const std::string& vm) {
-  return change(vm, [](Slot& record) { record.reset(); });
+Result<> Departures::note_arrival(const std::string& vm, std::string_view from) {
+  return change(vm, [&](Slot& record) {
+    if (record && (record->peer == from || record->address.empty())) record.reset();
+    if (record) record->refuses = kIfItRuns;
+  });
 }
 
 void Departures::forget_move(const std::string& vm, const std::string& move) {

@@ -28,7 +28,9 @@ class Departures {
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
   // leaves it alone.
   Result<> note(const std::string& vm, Departure departure, bool is_picked_up);
-  void note_no_fence(const std::string& vm, const std::string& move);
+  void note_no_fence(const std::string& vm, const std::optional<std::string>& move);
+  // Another host is about to boot the VM. This leaves any record alone.
+  void note_lead(const std::string& vm, const Departure& lead);
   // A former destination of that move has taken the VM over.
   void redirect(const std::string& vm, const std::string& move, const std::string& peer,
                 const std::string& address);
@@ -36,8 +38,9 @@ class Departures {
   // trying would otherwise get in whenever the VM is restarted on its new host.
   void make_firm(const std::string& vm);
 
-  // The VM has come back, or an operator says that it runs nowhere else.
-  Result<> forget(const std::string& vm);
+  // A VM of that name has come. Unless it is from the host that the record names, it may be
+  // another, so the record stays as a lead.
+  Result<> note_arrival(const std::string& vm, std::string_view from);
   // That move has ended, and the VM cannot have left.
   void forget_move(const std::string& vm, const std::string& move);
   // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.

@@ -7,17 +7,21 @@
 
 namespace pageferry {
 
-// A manager moves its VMs unseen too, and has to be able to start them anywhere.
+// A manager moves its VMs unseen too, and has to be able to start them anywhere. So
+// those leave only a lead, and can do without.
 inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, bool is_picked_up) {
   using enum vmm::Departure::Refuses;
-  if (move.is_managed()) return {};
-  return host.departures.note(vm.name(),
-                              {.move = to_string(move.id),
-                               .peer = std::string(move.peer.view()),
-                               .address = join_host_port(move.address.view(), move.urgent_port),
-                               .bytes = Layout(vm.memory().shapes()).bytes(),
-                               .refuses = vm.why_no_fence() == "" ? kIfItRuns : kUnlessDenied},
-                              is_picked_up);
+  const auto unless_managed = vm.why_no_fence() == "" ? kUnlessFenced : kUnlessDenied;
+  Result<> noted =
+      host.departures.note(vm.name(),
+                           {.move = to_string(move.id),
+                            .peer = std::string(move.peer.view()),
+                            .address = join_host_port(move.address.view(), move.urgent_port),
+                            .bytes = Layout(vm.memory().shapes()).bytes(),
+                            .refuses = move.is_managed() ? kIfItRuns : unless_managed,
+                            .ticket = vm.ticket()},
+                           is_picked_up);
+  return move.is_managed() ? Result<>() : noted;
 }
 
 // For a migration that is not under way. Its notice would refuse boots while no agent runs.

@@ -13,8 +13,8 @@ constexpr uint64_t kGivenBackMagic = kMagic + (uint64_t{100} << 56);
 
 int version_in(uint64_t magic) { return static_cast<int>(magic >> 56) - '0'; }
 
-std::atomic_ref<uint64_t> spent_word(std::span<std::byte> memory) {
-  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + Ledger::kSpentOffset));
+std::atomic_ref<uint64_t> word_at(std::span<std::byte> memory, uint64_t offset) {
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + offset));
 }
 
 bool is_sound(const Record& record) {
@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kUnmarkedStateOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kAttemptOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -47,6 +47,8 @@ Ledger Ledger::create(std::span<std::byte> memory, const Layout& layout, const R
   Ledger ledger(memory, layout);
   ledger.header().magic = kMagic;
   ledger.update([&](Record& stored) { stored = record; });
+  word_at(memory, kMoveOffset) = record.id.value;
+  if (record.role == Role::kDestination) word_at(memory, kAttemptOffset) = record.attempt.value;
   return ledger;
 }
 
@@ -76,10 +78,14 @@ Result<Ledger> Ledger::open(std::span<std::byte> memory, const Layout& layout) {
 
 int Ledger::version() { return version_in(kMagic); }
 
-void Ledger::mark_spent() const { spent_word(memory()) = 1; }
+void Ledger::mark_spent() const { word_at(memory(), kSpentOffset) = 1; }
+
+void Ledger::note_never_ran(AttemptId attempt) const {
+  word_at(memory(), kAttemptOffset) = attempt.value;
+}
 
 bool Ledger::is_spent(std::span<std::byte> memory) {
-  return memory.size() >= kSpentOffset + sizeof(uint64_t) && spent_word(memory) == 1;
+  return memory.size() >= kSpentOffset + sizeof(uint64_t) && word_at(memory, kSpentOffset) == 1;
 }
 
 void Ledger::advance(Stage stage, Instant now, std::string_view reason, Remark remark) {

@@ -116,6 +116,14 @@ void Fence::probe() {
   sum_up_troubles();
 }
 
+bool Fence::has_missed_last_run() {
+  ScopedLock lock(mutex_);
+  return std::ranges::none_of(places_, [](const Place& place) {
+    return place.shows_last_run && place.trouble.empty() &&
+           place.file.kind() != Kind::kBackingImage;
+  });
+}
+
 // The copy needs its entry before the VM stops, or a boot could come between the two unseen.
 // It is written even if it is there, so that storage whose writes hang finds the VM running.
 Result<> Fence::begin_pause() {
@@ -452,14 +460,17 @@ Result<> Fence::lock(Place& place) const {
 
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
+  place.entry.set_move(move_.load());
+  const bool was_removed = mark.latest(vm_) == nullptr && !mark.is_full();
   if (place.entry.follow(mark) ||
       (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {
     place.stale_on = place.file.file_system();
-  } else if (place.stale_on && mark.latest(vm_) == nullptr && !mark.is_full() &&
+  } else if (place.stale_on && (was_removed || place.entry.is_cleared_by(mark)) &&
              place.stale_on == place.file.file_system()) {
     place.stale_on.reset();
   }
   place.names_copy = place.entry.is_in(mark);
+  place.shows_last_run = mark.shows_last_run(vm_);
   place.copies_below = mark.find_below(vm_, place.entry.digest());
   return check_fresh(place);
 }

@@ -48,6 +48,11 @@ class Fence {
   // Takes such a look.
   void probe();
 
+  // Whether no mark showed the VM's last run, as of the latest check() or take().
+  bool has_missed_last_run();
+
+  // Call it before a save, a load and a resume. It does not wait.
+  void set_move(const Move& move) { move_.store(move); }
   // At a source, before the VM stops and once it is saved. The second includes handle_stop().
   Result<> begin_pause();
   Result<> handle_saved(std::span<const std::byte> state);
@@ -105,6 +110,7 @@ class Fence {
     bool names_copy = false;
     bool owes_flush = false;
     bool is_lent = false;
+    bool shows_last_run = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;
@@ -149,6 +155,7 @@ class Fence {
   const ImageLocks image_locks_;
   const std::string own_file_;  // In the directory, if there is one.
   Synchronized<std::string> why_none_;
+  Synchronized<Move> move_;
   std::atomic<bool> is_given_up_ = false;
   std::atomic<bool> has_fragile_disks_ = false;
 

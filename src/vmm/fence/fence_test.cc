@@ -17,6 +17,9 @@ namespace fs = std::filesystem;
 using testing::HasSubstr;
 using Vmm = std::unique_ptr<Fence>;
 
+constexpr uint64_t kOneId = 0x1111'2222'3333'4444;
+constexpr uint64_t kAnotherId = 0x5555'6666'7777'8888;
+
 std::span<const std::byte> bytes(std::string_view text) { return std::as_bytes(std::span(text)); }
 std::string refusal(const Result<>& result) { return result ? "" : result.error().message; }
 
@@ -284,6 +287,69 @@ TEST_P(FenceTest, ALaterPauseWithTheSameStateMakesNoCopyFresh) {
   pause(source, "state");
   EXPECT_THAT(refusal(old->start()), HasSubstr("is stale"));
   EXPECT_EQ(refusal(load("state")->start()), "");
+}
+
+TEST_P(FenceTest, NorAStateThatIsFirstLoadedThen) {
+  auto expect_in = [&](uint64_t move) {
+    Vmm destination = vmm();
+    destination->set_move({move});
+    return refusal(destination->expect(bytes("state")));
+  };
+  // An agent of the last release names no move.
+  for (uint64_t first : {kOneId, uint64_t{0}}) {
+    remove_mark();
+    Vmm source = boot();
+    for (uint64_t move : {first, kAnotherId}) {
+      ASSERT_TRUE(source->start());
+      source->set_move({move});
+      pause(source, "state");
+    }
+    EXPECT_THAT(expect_in(kOneId), HasSubstr("is stale"));
+    EXPECT_EQ(expect_in(kAnotherId) + expect_in(0), "");
+  }
+}
+
+TEST_P(FenceTest, AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone) {
+  for (bool was_booted : {false, true}) {
+    Vmm source = boot();
+    pause(source, "state");
+    Vmm destination = load("state");
+    destination->set_move({.resuming_attempt = kOneId});
+    ASSERT_TRUE(std::exchange(destination, nullptr)->start());
+    if (was_booted) boot();
+    source->set_move({.attempt_that_never_ran = kAnotherId});
+    EXPECT_THAT(refusal(source->start()), HasSubstr("is stale"));
+    source->set_move({.attempt_that_never_ran = kOneId});
+    EXPECT_EQ(refusal(source->start()).contains("is stale"), was_booted);
+  }
+}
+
+TEST_P(FenceTest, ABootKnowsWhetherTheMarkHasSeenTheLastRun) {
+  auto has_missed_it = [&] {
+    Vmm fresh = vmm();
+    return !fresh->take() || fresh->has_missed_last_run();
+  };
+  pause(boot(), "state");
+  EXPECT_TRUE(has_missed_it());
+  ASSERT_TRUE(load("state")->start());
+  EXPECT_FALSE(has_missed_it());
+}
+
+TEST_P(FenceTest, ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader) {
+  pause(boot(), "state");
+  Vmm destination = load("state");
+  const Fd file(::open(mark_file().path().c_str(), O_RDONLY | O_CLOEXEC));
+  auto lock_all = [&](short type) {
+    struct flock all{.l_type = type, .l_whence = SEEK_SET};
+    return ::fcntl(file.get(), F_OFD_SETLK, &all) == 0;
+  };
+  const TurnToken token = uses_image() ? TurnToken(file) : TurnToken(mark_file().path());
+  ASSERT_TRUE(lock_all(F_RDLCK) && token.take());
+  EXPECT_THAT(refusal(destination->start()), HasSubstr("has locked"));
+  ASSERT_TRUE(lock_all(F_UNLCK));
+  EXPECT_EQ(refusal(destination->start()), "");
+  vmm()->probe();
+  EXPECT_FALSE(token.is_taken());
 }
 
 TEST_P(FenceTest, ARefusalStandsUntilTheMarkIsRemoved) {

@@ -26,8 +26,16 @@ auto tells_of_below(uint32_t vm) {
 }
 
 // In a number that has a serial.
+constexpr uint64_t kIsRandom = 2;
 constexpr uint64_t kUsesWholeLock = 4;
 constexpr uint64_t kOwnsWholeLock = 8;
+constexpr uint64_t kIdBits = 0xffff'fff0;
+
+uint64_t bits_of(uint64_t id) { return id >> 32 & kIdBits; }
+
+bool has_id(const Mark::Entry& entry) {
+  return serial_of(entry) != 0 && (entry.copy.number & kIsRandom) == 0;
+}
 
 }  // namespace
 
@@ -36,6 +44,10 @@ static_assert(std::has_unique_object_representations_v<Mark> && sizeof(Mark) == 
 WholeLock Mark::Entry::whole_lock() const {
   if (serial_of(*this) == 0) return {};
   return {(copy.number & kUsesWholeLock) != 0, (copy.number & kOwnsWholeLock) != 0};
+}
+
+bool Mark::Entry::is_of(uint64_t id) const {
+  return id != 0 && has_id(*this) && (copy.number & kIdBits) == bits_of(id);
 }
 
 Mark Mark::parse(std::span<const std::byte> bytes) {
@@ -89,6 +101,16 @@ const Mark::Entry* Mark::latest(uint32_t vm) const {
   return found != entries_.end() ? found : nullptr;
 }
 
+const Mark::Entry* Mark::find_saved(uint32_t vm, uint64_t digest, uint64_t move) const {
+  const Entry* possible = nullptr;
+  for (const Entry& one : entries_) {
+    if (digest == 0 || one.vm != vm || one.copy.digest != digest) continue;
+    if (one.is_of(move)) return &one;
+    if (possible == nullptr && (move == 0 || !has_id(one))) possible = &one;
+  }
+  return possible;
+}
+
 bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
   const Entry* entry = latest(vm);
   if (entry == nullptr || earlier.find(vm, entry->copy) != nullptr) return false;
@@ -100,6 +122,22 @@ bool Mark::shows_run_since(uint32_t vm, const Mark& earlier) const {
   const Entry* now = then != nullptr ? find(vm, then->copy) : nullptr;
   return (now != nullptr && now->is_stale > then->is_stale) ||
          only_copies().has_gained(vm, earlier);
+}
+
+bool Mark::shows_last_run(uint32_t vm) const {
+  auto awaits_run = [&](const Entry& one) {
+    return one.vm == vm && is_saved(one) && one.is_stale == 0;
+  };
+  const Mark copies = only_copies();
+  return copies.latest(vm) != nullptr && std::ranges::none_of(entries_, awaits_run);
+}
+
+bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {
+  const Mark copies = only_copies();
+  std::array<Entry, kEntries> own{};
+  std::ranges::copy_if(copies.entries_, own.begin(),
+                       [&](const Entry& one) { return one.vm == vm; });
+  return own[0].is_of(attempt) && own[0].is_stale == 0 && own[1].copy.number == number;
 }
 
 Mark Mark::only_copies() const {
@@ -123,10 +161,9 @@ std::optional<uint32_t> Mark::find_below(uint32_t vm, uint64_t digest) const {
 
 uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
 
-uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock) const {
-  return uint64_t{last_serial() + 1} << 32 | random << 4 |
-         (whole_lock.is_used ? kUsesWholeLock : 0) | (whole_lock.is_the_vmms ? kOwnsWholeLock : 0) |
-         2;
+uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) const {
+  return uint64_t{last_serial() + 1} << 32 | (id != 0 ? bits_of(id) : random << 4 | kIsRandom) |
+         (whole_lock.is_used ? kUsesWholeLock : 0) | (whole_lock.is_the_vmms ? kOwnsWholeLock : 0);
 }
 
 // The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.

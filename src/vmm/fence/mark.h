@@ -9,7 +9,7 @@
 namespace pageferry::fence {
 
 // Which copy of a VM a VMM holds. A source knows both numbers once it has saved the VM. A
-// destination begins with only the digest, so nothing but the VM's own state has to travel.
+// destination begins with only the digest, and the id of the move.
 struct Copy {
   uint64_t number = 0;  // From Mark::draw_number().
   uint64_t digest = 0;  // Of the saved state, and then odd. Or else one of these:
@@ -42,6 +42,8 @@ class Mark {
     uint32_t is_stale = 0;
 
     WholeLock whole_lock() const;
+    // Whether its number was drawn for that move or attempt.
+    bool is_of(uint64_t id) const;
     bool operator==(const Entry&) const = default;
   };
 
@@ -57,6 +59,8 @@ class Mark {
   const Entry* find(uint32_t vm, Copy copy) const;
   const Entry* find_fresh(uint32_t vm, uint64_t digest) const;
   const Entry* latest(uint32_t vm) const;
+  // It passes over an equal state that is known to be another move's. `move` is 0 if it is unknown.
+  const Entry* find_saved(uint32_t vm, uint64_t digest, uint64_t move) const;
   // Only a mark that is full drops entries.
   bool is_full() const { return entries_.back().vm != 0; }
   // Whether the VM's latest entry was added after `earlier` was read.
@@ -65,6 +69,10 @@ class Mark {
   // The same for a copy's entry, or the latest of those has become stale: a run under 17adea34 adds
   // none.
   bool shows_run_since(uint32_t vm, const Mark& earlier) const;
+  // Whether the VM has run since its last saved pause, by a VMM that keeps this mark.
+  bool shows_last_run(uint32_t vm) const;
+  // Whether no run has been noted since that copy's entry but one of this attempt.
+  bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
   // What is left without the entries that tell of no run or pause.
   Mark only_copies() const;
 
@@ -73,8 +81,9 @@ class Mark {
   // What note_below() was last told, if that was of this state.
   std::optional<uint32_t> find_below(uint32_t vm, uint64_t digest) const;
 
-  // For an entry that is about to be added.
-  uint64_t draw_number(uint32_t random, WholeLock whole_lock) const;
+  // For an entry that is about to be added. The id of a move or an attempt takes the place of
+  // `random`, unless it is 0.
+  uint64_t draw_number(uint32_t random, WholeLock whole_lock, uint64_t id = 0) const;
   // Adds the copy, or gives one that is there its digest.
   void note(uint32_t vm, Copy copy);
   // Adds the VM's one entry for Copy::kLentLock, or makes it fresh again.

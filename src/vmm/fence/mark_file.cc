@@ -95,6 +95,7 @@ Result<> MarkFile::probe() const {
   const MarkFile unlocked = PF_TRY(open());
   const Mark mark = PF_TRY(unlocked.read());
   PF_TRY(unlocked.check_is_sound());
+  unlocked.remove_dead_token();
   if (mark != Mark()) return {};
   const int file = unlocked.file_.get();
   const bool has_room =
@@ -160,6 +161,10 @@ Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
     std::this_thread::sleep_for(1ms);
     found.holder = unlocked.find_holder(vm);
   }
+  while (found.holder == Holder::kAReader && unlocked.turn_token().is_taken()) {
+    if (now() >= deadline) found.holder = Holder::kAnotherVmm;
+    std::this_thread::sleep_for(1ms);
+  }
   found.mark = PF_TRY(unlocked.read());
   return found;
 }
@@ -181,6 +186,10 @@ Result<> MarkFile::lock(uint32_t vm, bool beside_a_reader) {
 // The file may have been removed or replaced. To ask for a lock that one has does no harm.
 bool MarkFile::keeps_lock(uint32_t vm) {
   if (struct stat about{}; ::fstat(file_.get(), &about) != 0 || about.st_nlink == 0) return false;
+  // The storage may have been read-only for a while.
+  if (!is_writable(file_)) {
+    if (const Result<MarkFile> anew = open(); anew && is_writable(anew->file_)) return false;
+  }
   if (is_doubted_ && lock_type_) {
     locking_ =
         set_lock(file_, *lock_type_, kFirstLockedByte + vm) ? Result<>() : fail_at("locking");
@@ -219,15 +228,36 @@ void MarkFile::unlock() {
   file_ = {};
 }
 
+TurnToken MarkFile::turn_token() const {
+  return kind_ == Kind::kOwnFile ? TurnToken(path_) : TurnToken(file_);
+}
+
+// A holder that lives has a shared lock on that byte.
+void MarkFile::remove_dead_token() const {
+  if (TurnToken token = turn_token(); token.is_taken() && set_lock(file_, F_WRLCK, kTurnsByte))
+    EndTurn{std::move(token)}(&file_);
+}
+
+void MarkFile::EndTurn::operator()(const Fd* file) const {
+  if (token) token->remove();
+  set_lock(*file, F_UNLCK, kTurnsByte);
+}
+
 Result<MarkFile::Turn> MarkFile::await_turn() const {
-  Turn turn(nullptr, [](const Fd* file) { set_lock(*file, F_UNLCK, kTurnsByte); });
-  if (kind_ != Kind::kImage) return turn;
+  Turn turn(nullptr, EndTurn());
+  if (kind_ != Kind::kImage && lock_type_ != F_RDLCK) return turn;
   for (Instant deadline = now() + kPatienceForTurn; !set_lock(file_, F_WRLCK, kTurnsByte);) {
     if (!is_conflict(errno)) return turn;
-    if (auto other = find_lock(file_, kTurnsByte); other && other->l_start < kTurnsByte)
-      return turn;
+    if (auto other = find_lock(file_, kTurnsByte); other && other->l_start < kTurnsByte) {
+      TurnToken token = turn_token();
+      if (other->l_type != F_RDLCK || !set_lock(file_, F_RDLCK, kTurnsByte)) return turn;
+      if (token.take()) return Turn(&file_, {std::move(token)});
+      const Turn shared_lock(&file_, EndTurn());
+      if (kind_of(errno) != Error::Kind::kFailed) return turn;  // There is no room for one.
+      if (errno != EEXIST) return fail_at("taking a turn at");
+    }
     if (now() >= deadline)
-      return fail(Error::Kind::kPending, "another VM's VMM is still writing the mark of {}", path_);
+      return fail(Error::Kind::kPending, "another VMM is still writing the mark of {}", path_);
     std::this_thread::sleep_for(1ms);
   }
   turn.reset(&file_);

@@ -6,6 +6,7 @@
 
 #include "os/fd.h"
 #include "vmm/fence/mark.h"
+#include "vmm/fence/turn_token.h"
 
 namespace pageferry::fence {
 
@@ -60,8 +61,13 @@ class MarkFile {
 
   // The rest need that lock.
 
-  // VMs that share an image share its mark, and take turns from reading it to writing it back.
-  using Turn = std::unique_ptr<const Fd, void (*)(const Fd*)>;
+  // VMs that share an image share its mark, and take turns from reading it to writing it back. So
+  // do copies that share the VM's lock, beside a reader.
+  struct EndTurn {
+    std::optional<TurnToken> token;
+    void operator()(const Fd* file) const;
+  };
+  using Turn = std::unique_ptr<const Fd, EndTurn>;
   Result<Turn> await_turn() const;
 
   Result<Mark> read() const;
@@ -79,6 +85,8 @@ class MarkFile {
 
  private:
   Result<MarkFile> open() const;
+  TurnToken turn_token() const;
+  void remove_dead_token() const;
   Result<> take_lock(uint32_t vm, bool beside_a_reader);
   bool keeps_lock(uint32_t vm);
   Holder find_holder(uint32_t vm) const;

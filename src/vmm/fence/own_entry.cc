@@ -14,7 +14,7 @@ bool OwnEntry::follow(const Mark& mark) {
     copy_ = {.number = std::exchange(drawn_, 0)};
     first_named_in_.reset();
   }
-  const Mark::Entry* entry = mark.find(vm_, copy_);
+  const Mark::Entry* entry = find_in(mark);
   if (entry == nullptr)
     return first_named_in_ && mark.is_full() && mark.has_gained(vm_, *first_named_in_);
   // From now on a later copy with the same state is not taken for this one.
@@ -23,7 +23,16 @@ bool OwnEntry::follow(const Mark& mark) {
   if (!first_named_in_) first_named_in_ = mark;
   whole_lock_.is_used |= entry->whole_lock().is_used;
   whole_lock_.is_the_vmms |= entry->whole_lock().is_the_vmms;
-  return entry->is_stale != 0;
+  return entry->is_stale != 0 && !is_cleared_by(mark);
+}
+
+bool OwnEntry::is_cleared_by(const Mark& mark) const {
+  return copy_.number != 0 &&
+         mark.is_followed_only_by(vm_, copy_.number, move_.attempt_that_never_ran);
+}
+
+const Mark::Entry* OwnEntry::find_in(const Mark& mark) const {
+  return copy_.number != 0 ? mark.find(vm_, copy_) : mark.find_saved(vm_, copy_.digest, move_.id);
 }
 
 bool OwnEntry::has_rival(const Mark& mark) const {
@@ -45,15 +54,15 @@ void OwnEntry::note_pause(Mark& mark) {
   if (!is_in(mark) || copy_.digest != 0) add(mark, 0);
 }
 
-void OwnEntry::note_save(Mark& mark, uint64_t digest) {
-  is_in(mark) ? mark.note(vm_, {copy_.number, digest}) : add(mark, digest);
-}
+// Only a new entry can have the move's id.
+void OwnEntry::note_save(Mark& mark, uint64_t digest) { add(mark, digest, move_.id); }
 
 void OwnEntry::note_run(Mark& mark) {
   // Its source may keep no fence, and can still send the same state elsewhere.
-  if (copy_.digest != 0) mark.note(vm_, copy_);
+  if (copy_.digest != 0)
+    mark.note(vm_, {copy_.number != 0 ? copy_.number : draw_number(mark, move_.id), copy_.digest});
   make_others_stale(mark);
-  note_pause(mark);
+  copy_.digest != 0 ? add(mark, 0, move_.resuming_attempt) : note_pause(mark);
 }
 
 void OwnEntry::make_others_stale(Mark& mark) const {
@@ -61,10 +70,14 @@ void OwnEntry::make_others_stale(Mark& mark) const {
 }
 
 // A VMM's sandbox may deny random numbers, and the time does nearly as well.
-void OwnEntry::add(Mark& mark, uint64_t digest) {
+uint64_t OwnEntry::draw_number(const Mark& mark, uint64_t id) const {
   auto random = static_cast<uint32_t>(now().time_since_epoch() / 1ns);
   std::ignore = ::getrandom(&random, sizeof random, 0);
-  drawn_ = mark.draw_number(random, whole_lock_);
+  return mark.draw_number(random, whole_lock_, id);
+}
+
+void OwnEntry::add(Mark& mark, uint64_t digest, uint64_t id) {
+  drawn_ = draw_number(mark, id);
   mark.note(vm_, {drawn_, digest});
 }
 

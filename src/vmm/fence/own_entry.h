@@ -6,6 +6,13 @@
 
 namespace pageferry::fence {
 
+// What an agent has told of a VMM's latest move, as pageferry_move has it. Each is 0 if unknown.
+struct Move {
+  uint64_t id = 0;
+  uint64_t resuming_attempt = 0;
+  uint64_t attempt_that_never_ran = 0;
+};
+
 // Follows the entry that stands for a VMM's copy in one mark. The copy has one from before its
 // guest runs, so a stop needs no write, and any later run elsewhere makes it stale.
 class OwnEntry {
@@ -19,11 +26,15 @@ class OwnEntry {
   void set_digest(uint64_t digest) { copy_.digest = digest; }
   uint64_t digest() const { return copy_.digest; }
 
+  void set_move(const Move& move) { move_ = move; }
+
   // Call it with every mark that is read or written. Returns whether that shows a later run: it
   // says so, or later entries have pushed this one out. So a mark that is old, missing or was
   // copied with an image shows none.
   bool follow(const Mark& mark);
-  bool is_in(const Mark& mark) const { return mark.find(vm_, copy_) != nullptr; }
+  // Whether all that calls the copy stale is a destination's note of a run that never began.
+  bool is_cleared_by(const Mark& mark) const;
+  bool is_in(const Mark& mark) const { return find_in(mark) != nullptr; }
   // Whether another copy could start, unless a run of this one is noted.
   bool has_rival(const Mark& mark) const;
 
@@ -35,11 +46,14 @@ class OwnEntry {
 
  private:
   void make_others_stale(Mark& mark) const;
-  void add(Mark& mark, uint64_t digest);
+  const Mark::Entry* find_in(const Mark& mark) const;
+  uint64_t draw_number(const Mark& mark, uint64_t id) const;
+  void add(Mark& mark, uint64_t digest, uint64_t id = 0);
 
   uint32_t vm_;
   WholeLock whole_lock_;
   Copy copy_;
+  Move move_;
   uint64_t drawn_ = 0;  // It becomes the copy's number once a mark has it.
   std::optional<Mark> first_named_in_;
 };

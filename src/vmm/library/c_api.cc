@@ -22,9 +22,9 @@ Result<pageferry_options> upgrade(const pageferry_options* given) {
   // A VMM that was built with a newer header is welcome, unless it uses what is new.
   std::string_view all(reinterpret_cast<const char*>(given), given->size);
   if (all.find_first_not_of('\0', sizeof(pageferry_options)) != std::string_view::npos ||
-      (given->flags &
-       ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES | PAGEFERRY_ALLOW_LENDING |
-                 PAGEFERRY_TRACKED_WRITES | PAGEFERRY_TELLS_OF_RUN}) != 0) {
+      (given->flags & ~unsigned{PAGEFERRY_INCOMING | PAGEFERRY_UNTRACKED_WRITES |
+                                PAGEFERRY_ALLOW_LENDING | PAGEFERRY_TRACKED_WRITES |
+                                PAGEFERRY_TELLS_OF_RUN | PAGEFERRY_FENCE_MISSED_A_RUN}) != 0) {
     return fail(kInvalid, "this libpageferry does not know some of the options; upgrade it");
   }
   pageferry_options options{};
@@ -114,6 +114,10 @@ const void* pageferry_state_data(const pageferry_state* state, size_t* length) {
 void pageferry_state_keep(pageferry_state* state, int keeps) {
   keeps != 0 && !state->incomplete ? state->notes->keep_state(state->bytes)
                                    : state->notes->drop_state();
+}
+
+pageferry_move pageferry_latest_move(pageferry_vm* vm) {
+  return static_cast<AttachedVm*>(vm)->latest_move();
 }
 
 int pageferry_page_is_here(const pageferry_vm* vm, const void* address) {

@@ -70,6 +70,14 @@ void LedgerNotes::drop_state() {
   write_word(ledger_, kUnmarkedStateOffset, 0);
 }
 
+pageferry_move LedgerNotes::move() {
+  ScopedLock lock(mutex_);
+  const uint64_t attempt = has_resume_ ? read_word(ledger_, kAttemptOffset) : 0;
+  return {.id = read_word(ledger_, kMoveOffset),
+          .resuming_attempt = is_sources_ ? 0 : attempt,
+          .attempt_that_never_ran = is_sources_ ? attempt : 0};
+}
+
 bool LedgerNotes::is_spent() {
   ScopedLock lock(mutex_);
   return read_word(ledger_, kSpentOffset) == 1;

@@ -5,6 +5,7 @@
 #include "base/mutex.h"
 #include "base/resume_note.h"
 #include "os/fd.h"
+#include "pageferry.h"
 
 namespace pageferry::vmm {
 
@@ -23,6 +24,7 @@ class LedgerNotes {
   // Does nothing once the migration has ended.
   void note_shutdown(bool is_shut_down);
   bool is_spent();
+  pageferry_move move();
   // In case the VMM dies before an agent has read it. It is no matter if that fails. A state only
   // grows, so one of the same size is not written again.
   void keep_state(std::span<const std::byte> state);

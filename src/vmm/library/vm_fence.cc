@@ -74,6 +74,15 @@ Result<int> VmFence::why_none() {
   return answer_.get();
 }
 
+bool VmFence::has_missed_last_run() {
+  return fence_ ? fence_->has_missed_last_run()
+                : (options_.flags & PAGEFERRY_FENCE_MISSED_A_RUN) != 0;
+}
+
+void VmFence::set_move(const pageferry_move& move) {
+  if (fence_) fence_->set_move({move.id, move.resuming_attempt, move.attempt_that_never_ran});
+}
+
 Result<> VmFence::before_pause() {
   return use([this] {
     find_disks();

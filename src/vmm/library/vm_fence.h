@@ -21,6 +21,9 @@ class VmFence {
   // Returns a memfd with that text, which stays open until the next call, of the same thread.
   Result<int> why_none();
 
+  bool has_missed_last_run();
+
+  void set_move(const pageferry_move& move);
   Result<> before_pause();
   Result<> after_save(std::span<const std::byte> state);
   Result<> before_load(std::span<const std::byte> state);

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "os/reboot_notice.h"
-#include "vmm/boot_guard.h"
+#include "vmm/boot_question.h"
 #include "vmm/libvirt/domain.h"
 #include "vmm/qemu/safety.h"
 #include "vmm/qemu/teller.h"
@@ -38,7 +38,12 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   // libvirt has listed the domain by now.
   PF_TRY(reboot_notice::check_none(qemu::usual_vmm_socket()));
   if (!domain) return exec_without_proxy(std::move(command), "its monitor was not found");
-  if (!domain->incoming) PF_TRY(vmm::check_not_handed_over(qemu::usual_vmm_socket(), domain->name));
+  if (!domain->incoming) {
+    const vmm::Boot boot{
+        .socket = qemu::usual_vmm_socket(), .vm = domain->name, .ticket = {domain->ticket}};
+    PF_TRY(vmm::check_not_handed_over(boot.socket, boot.vm));
+    PF_TRY(vmm::ask_if_it_has_left(boot));
+  }
   if (Result<> found = qemu::check_adapter(adapter); !found) {
     return exec_without_proxy(std::move(command), found.error().message);
   }
