@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/mutex.h"
+#include "vmm/qemu/exports.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -45,7 +46,12 @@ class Monitor::Inbox {
   // The greeting is the first.
   Result<Json> take_answer() {
     ScopedLock lock(mutex_);
-    changed_.wait(lock, [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; });
+    auto is_over = [&]() PF_REQUIRES(mutex_) { return !answers_.empty() || !open_; };
+    // As it exits, QEMU 7.2 can sleep for ever on a command that only needs its loop to turn.
+    while (!changed_.wait_for(lock, kLongestSilence, is_over)) {
+      if (was_greeted_ && wake_main_loop_ != nullptr) wake_main_loop_();
+    }
+    was_greeted_ = true;  // Until then it may have no loop.
     if (answers_.empty()) return std::unexpected(open_.error());
     Json answer = std::move(answers_.front());
     answers_.pop_front();
@@ -108,12 +114,14 @@ class Monitor::Inbox {
   }
 
   const Fd socket_;
+  void (*const wake_main_loop_)() = exported<void()>("qemu_notify_event");
   std::string unread_;
   std::atomic<bool> has_seen_a_job_ = false;
   std::atomic<bool> has_seen_an_unplug_ = false;
   std::atomic<const char*> end_of_guest_ = nullptr;
   CheckedMutex mutex_;
   std::condition_variable changed_;
+  bool was_greeted_ PF_GUARDED_BY(mutex_) = false;
   Result<> open_ PF_GUARDED_BY(mutex_);
   std::deque<Json> answers_ PF_GUARDED_BY(mutex_);
   std::string migration_status_ PF_GUARDED_BY(mutex_);
