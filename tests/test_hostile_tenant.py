@@ -18,6 +18,7 @@ from pathlib import Path
 import fake_vmm
 import pytest
 from fake_vmm import ATTACH, END, REPLY, FakeVmm, message
+from fleets import happens
 from known import known_issue, the_known_issue
 from rig import procfs, wait_until
 from rig.network import loopback_address
@@ -303,31 +304,28 @@ def offer_huge_pages(host, file):
     return connection
 
 
-WINS_THE_RACE = known_issue("mmap() takes the file's lock with our own locked", is_certain=False)
-
-
-@pytest.mark.parametrize("begins", ["before", pytest.param("meanwhile", marks=WINS_THE_RACE)])
-def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else(rig, begins):
+@pytest.fixture
+def huge_file(rig):
     if not rig.reserve(2 * MiB, 256 * MiB):
         pytest.skip("huge pages cannot be had")
-    zeroer, log, gate = (rig.directory / name for name in ("zeroer", "zeroer.log", "gate"))
+    with open(os.memfd_create("huge", os.MFD_HUGETLB), "r+b", buffering=0) as file:
+        file.truncate(256 * MiB)
+        yield file
+
+
+def keep_locked(rig, file):
+    zeroer, log = rig.directory / "zeroer", rig.directory / "zeroer.log"
     subprocess.run(
         ["cc", "-pthread", "-o", zeroer, "-xc", "-"], input=ZEROER, text=True, check=True
     )
-    a = rig.host("a", start=False)
-    a.agent_wrapper = preloading(rig, "late_mapping.c", MAPPING_GATE=gate)
-    a.start()
-    with open(os.memfd_create("huge", os.MFD_HUGETLB), "r+b", buffering=0) as file:
-        file.truncate(256 * MiB)
-        if begins == "meanwhile":
-            gate.touch()
-            connection = offer_huge_pages(a, file)
-            wait_until(gate.read_text, "the agent to be about to map")
-        zeroing = rig.adopt(Process([zeroer], log, stdin=file))
-        wait_until(lambda: "ready" in log.read_text(), "the threads")
-        if begins == "before":
-            connection = offer_huge_pages(a, file)
-        gate.unlink(missing_ok=True)
+    zeroing = rig.adopt(Process([zeroer], log, stdin=file))
+    wait_until(lambda: "ready" in log.read_text(), "the threads")
+    return zeroing
+
+
+def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else(rig, a, huge_file):
+    zeroing = keep_locked(rig, huge_file)
+    with offer_huge_pages(a, huge_file):
         time.sleep(0.5)
         began = time.monotonic()
         (letting_go := threading.Timer(6, zeroing.kill)).start()
@@ -336,9 +334,37 @@ def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else
         letting_go.cancel()
         zeroing.kill()
         wait_until(lambda: "tenant" in a.vms(), "the tenant to get in once it has let go")
-        connection.close()
+    assert waited < 5, "the queue for that lock takes some 15 s"
+
+
+def waits_behind_a_mapping(host, size):
+    """Whether one thread sleeps in the mmap() of that size, and others cannot be woken either."""
+    calls = procfs.threads(host.process.pid, "syscall").values()
+    states = procfs.threads(host.process.pid, "status").values()
+    is_mapping = any(call.split()[:3:2] == ["9", hex(size)] for call in calls)
+    return is_mapping and sum("State:\tD" in state for state in states) > 1
+
+
+@known_issue("mmap() takes the file's lock with our own locked")
+def test_a_vmm_that_locks_its_huge_pages_just_as_they_are_mapped_stops_nobody_else(rig, huge_file):
+    (gate := rig.directory / "gate").touch()
+    a = rig.host("a", start=False)
+    a.agent_wrapper = preloading(rig, "late_mapping.c", MAPPING_GATE=gate)
+    a.start()
+    with offer_huge_pages(a, huge_file):
+        wait_until(gate.read_text, "the agent to be mapping")
+        zeroing = keep_locked(rig, huge_file)
+
+        def another_vmm_waits():
+            fake_vmm.connect(a).close()  # The agent starts a thread for each caller.
+            return waits_behind_a_mapping(a, 256 * MiB)
+
+        is_held_up = happens(another_vmm_waits, 60)
+        gate.unlink()
+        zeroing.kill()
+        wait_until(lambda: "tenant" in a.vms(), "the tenant to get in once it has let go")
     with the_known_issue():
-        assert waited < 5, "the queue for that lock takes some 15 s"
+        assert not is_held_up
 
 
 def test_a_lock_that_is_had_only_by_jumping_its_queue_is_not_taken_for_free(rig):
@@ -504,7 +530,7 @@ def test_the_kernel_refuses_to_collapse_a_ledger(rig, a, b, restarts):
     a.wait(tenant.name, lambda now: now.phase == "precopy")
     if restarts:
         replace_agent(a)
-        wait_until(lambda: any(m.phase == "precopy" for m in a.migrations()), "the move to go on")
+        wait_until(lambda: tenant.name in a.vms(), "the VMM to bring its ledger")
     assert set_upon_ledger(rig, program, leaving).wait() == errno.EAGAIN
 
 

@@ -11,4 +11,5 @@ Found by an independent tester, who tried to break [the cure for an agent that c
 **What is left.** A hostile VMM can begin between that look and the `mmap`, and small pages have no such look, since their lock can be held for ever and callers would pile up. No byte is lost either way.
 Only the process itself can map a file into its address space, so a child cannot do it, and hugetlbfs has neither a seal nor a mark against allocating. The whole cure is a process for each VM's memory, which is another design.
 
-**Test.** `test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else`. Its case `meanwhile` is expected to fail.
+**Test.** `test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else`.
+`test_a_vmm_that_locks_its_huge_pages_just_as_they_are_mapped_stops_nobody_else` is expected to fail. It repeats the `mmap` until the VMM has won the race, and looks at what the threads wait for, so it fails in every run.

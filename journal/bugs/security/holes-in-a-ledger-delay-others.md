@@ -19,3 +19,4 @@ The whole cure is to touch no page of a VMM's under the shared lock: each write 
 **Tests.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` and `test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed`, in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
 A ledger can no longer be opened anew for writing through `/proc`, so tests that act as its VMM now borrow that VMM's own descriptor.
 `test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults` failed in about half of its runs, so `test_the_kernel_refuses_to_collapse_a_ledger` asks the kernel itself.
+That one first took a restarted agent's saved record for a sign that it had the ledger again. The pipe ends with its agent, so a collapse succeeds until the VMM has attached. A stopped VMM showed that race, which may be the one failure that had kept this cure out.
