@@ -17,6 +17,7 @@ pageferry_library(agent
     host/launcher.cc host/launches.cc
     host/left_paused.cc
     host/metrics.cc
+    host/processes.cc
     host/shown_figures.cc
     host/state_file.cc
     host/system_runtime.cc
@@ -64,6 +65,7 @@ pageferry_library(agent
     libvirt/postcopy_orders.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
+    membership/foreign_vms.cc
     membership/planner_call.cc
     membership/uplink.cc
     evidence/attendance.cc
@@ -121,5 +123,6 @@ pageferry_test(agent
     libvirt/attempts_test.cc
     libvirt/facts_listener_test.cc
     libvirt/libvirt_control_test.cc
+    membership/foreign_vms_test.cc
     membership/uplink_test.cc
   LINKS pf_test_region)

@@ -1,19 +1,16 @@
 #include "agent/host/census.h"
 
-#include <dirent.h>
-#include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <fstream>
 #include <iterator>
-#include <memory>
 #include <sstream>
 
+#include "agent/host/processes.h"
 #include "agent/host/state_file.h"
 #include "base/units.h"
 #include "os/process.h"
@@ -27,32 +24,6 @@ constexpr const char* kUserfaultfdDevice = "/dev/userfaultfd";
 // So many kinds of VMM are remembered once they have gone.
 constexpr int kMostGone = 64;
 constexpr uint64_t kAnyAge = UINT64_MAX;
-
-// What /proc tells of a process that has gone is empty.
-Result<std::string> read_proc(const std::string& path) {
-  Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string text;
-  std::array<char, 4096> buffer;
-  ssize_t bytes = -1;
-  while (file && (bytes = ::read(file.get(), buffer.data(), buffer.size())) > 0) {
-    text.append(buffer.data(), bytes);
-  }
-  if (bytes < 0 && errno != ENOENT && errno != ESRCH) return fail_errno("reading {}", path);
-  return text;
-}
-
-Result<std::vector<int>> numbers_in(const std::string& path) {
-  std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(path.c_str()), ::closedir);
-  std::vector<int> numbers;
-  while (directory) {
-    errno = 0;
-    const dirent* entry = ::readdir(directory.get());
-    if (entry == nullptr) break;
-    if (int number = 0; std::istringstream(entry->d_name) >> number) numbers.push_back(number);
-  }
-  if (errno != 0 && errno != ENOENT && errno != ESRCH) return fail_errno("listing {}", path);
-  return numbers;
-}
 
 // Not so in a container, nor with `hidepid`.
 bool sees_every_process() {
@@ -177,17 +148,6 @@ bool may_hold(pid_t pid, const std::function<bool(vmm::ShownLock)>& is_sought) {
     }
     return false;
   });
-}
-
-// The whole machine, unless its boot id is not the kernel's, as where many hosts share one kernel.
-fs::path root_of_host(const Config& config) {
-  std::error_code error;
-  fs::path socket = fs::weakly_canonical(config.local.vmm_socket, error);
-  fs::path boot_id = fs::weakly_canonical(config.fleet.boot_id_file, error);
-  fs::path root = "/";
-  auto common_end = std::ranges::mismatch(socket, boot_id).in1;
-  for (auto part = socket.begin(); part != common_end; ++part) root /= *part;
-  return root;
 }
 
 std::vector<vmm::PresenceId> ids_of(std::span<const v1::Vm* const> attached) {

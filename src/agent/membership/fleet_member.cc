@@ -4,7 +4,9 @@
 #include <sys/vfs.h>
 
 #include "agent/host/host_facts.h"
+#include "agent/host/processes.h"
 #include "agent/libvirt/domains.h"
+#include "agent/membership/foreign_vms.h"
 #include "agent/membership/uplink.h"
 #include "daemon/printable.h"
 #include "net/certs.h"
@@ -109,8 +111,9 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
       };
 
   std::unique_ptr<FleetMember> member(new FleetMember(config, control, fixed.boot_id()));
-  member->uplink_ = std::make_unique<Uplink>(control, member->store_, std::move(planners), facts,
-                                             [&bell = member->bell_] { bell.ring(); });
+  member->uplink_ = std::make_unique<Uplink>(
+      control, member->store_, std::move(planners), facts, [&bell = member->bell_] { bell.ring(); },
+      std::bind_front(&ForeignVms::list, std::make_shared<ForeignVms>(root_of_host(config))));
   control.on_change([&bell = member->bell_] { bell.ring(); });
   member->thread_ = std::jthread(std::bind_front(&FleetMember::run, member.get()));
   return member;

@@ -48,12 +48,13 @@ v1::Migration failure_to_start(const v1::MigrateRequest& request, const Error& e
 }  // namespace
 
 Uplink::Uplink(Control& control, Store& store, std::vector<std::shared_ptr<grpc::Channel>> planners,
-               Facts facts, std::function<void()> wake)
+               Facts facts, std::function<void()> wake, OtherVms other_vms)
     : control_(control),
       store_(store),
       planners_(std::move(planners)),
       facts_(std::move(facts)),
-      wake_(std::move(wake)) {
+      wake_(std::move(wake)),
+      other_vms_(std::move(other_vms)) {
   if (store_.granted()) set_closed(true);
 }
 
@@ -141,6 +142,10 @@ void Uplink::report() {
   std::string news = news_of(report);
   if (written < session_.report_due && news == session_.last_news) return;
 
+  // This may take long, so it comes before the report is dated.
+  if (other_vms_) {
+    for (v1::Vm& vm : other_vms_(vms, closed_ == true)) *report.add_vms() = std::move(vm);
+  }
   report.set_number(++session_.reports);
   report.set_obeyed(session_.obeyed);
   report.set_voided(session_.voided);

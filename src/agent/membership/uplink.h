@@ -20,10 +20,12 @@ namespace pageferry {
 class Uplink {
  public:
   using Facts = std::function<v1::HostFacts(std::span<const v1::Vm>)>;
+  // Given the VMs that `control` knows, it returns any others of the host.
+  using OtherVms = std::function<std::vector<v1::Vm>(std::span<const v1::Vm>, bool is_closed)>;
 
   // `wake` may be called on any thread, and asks for a step().
   Uplink(Control& control, Store& store, std::vector<std::shared_ptr<grpc::Channel>> planners,
-         Facts facts, std::function<void()> wake);
+         Facts facts, std::function<void()> wake, OtherVms other_vms = {});
 
   // Does what is due without waiting, and returns when it wants to be called again.
   Instant step();
@@ -64,6 +66,7 @@ class Uplink {
   std::vector<std::shared_ptr<grpc::Channel>> planners_;
   const Facts facts_;
   const std::function<void()> wake_;
+  const OtherVms other_vms_;
 
   size_t attempts_ = 0;
   Instant redial_at_;

@@ -1,0 +1,53 @@
+#include "agent/host/processes.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <sstream>
+
+#include "os/fd.h"
+
+namespace pageferry {
+
+namespace fs = std::filesystem;
+
+Result<std::string> read_proc(const std::string& path) {
+  Fd file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> buffer;
+  ssize_t bytes = -1;
+  while (file && (bytes = ::read(file.get(), buffer.data(), buffer.size())) > 0) {
+    text.append(buffer.data(), bytes);
+  }
+  if (bytes < 0 && errno != ENOENT && errno != ESRCH) return fail_errno("reading {}", path);
+  return text;
+}
+
+Result<std::vector<int>> numbers_in(const std::string& path) {
+  std::unique_ptr<DIR, int (*)(DIR*)> directory(::opendir(path.c_str()), ::closedir);
+  std::vector<int> numbers;
+  while (directory) {
+    errno = 0;
+    const dirent* entry = ::readdir(directory.get());
+    if (entry == nullptr) break;
+    if (int number = 0; std::istringstream(entry->d_name) >> number) numbers.push_back(number);
+  }
+  if (errno != 0 && errno != ENOENT && errno != ESRCH) return fail_errno("listing {}", path);
+  return numbers;
+}
+
+fs::path root_of_host(const Config& config) {
+  std::error_code error;
+  fs::path socket = fs::weakly_canonical(config.local.vmm_socket, error);
+  fs::path boot_id = fs::weakly_canonical(config.fleet.boot_id_file, error);
+  fs::path root = "/";
+  auto common_end = std::ranges::mismatch(socket, boot_id).in1;
+  for (auto part = socket.begin(); part != common_end; ++part) root /= *part;
+  return root;
+}
+
+}  // namespace pageferry
