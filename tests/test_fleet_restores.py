@@ -3,7 +3,7 @@
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, SlowToConnect, fail_over, happens, start_fleet
+from fleets import CELL, SlowToConnect, fail_over, happens, refusal, start_fleet
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -30,7 +30,7 @@ def copy_of(machine):
 def split_etcd(rig):
     """One member is restored alone, and the two others come back with their data."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
-    Machine(rig, "a", CELL, "a", plane.addresses(CELL), "64MiB")
+    a = Machine(rig, "a", CELL, "a", plane.addresses(CELL), "64MiB")
     plane.await_hosts(1)
     (*lost, last), (returning, surviving) = plane.etcd, plane.planners[CELL]
     snapshot = save(rig, last)
@@ -50,11 +50,11 @@ def split_etcd(rig):
     for member in lost:
         member.start()
     await_quorum(lost[0])
-    return plane, lost, returning, surviving
+    return plane, lost, returning, surviving, a
 
 
 def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
-    plane, lost, returning, surviving = split_etcd(rig)
+    plane, lost, returning, surviving, _ = split_etcd(rig)
     seen = len(returning.events())
     returning.start()
 
@@ -74,7 +74,7 @@ def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
 
 
 def test_two_planners_do_not_stay_in_office_once_one_sees_both_clusters(rig):
-    plane, _, returning, surviving = split_etcd(rig)
+    plane, _, returning, surviving, _ = split_etcd(rig)
     restored = plane.etcd[-1].address
     road = SlowToConnect(restored, 2379)
     road.is_cut = True
@@ -88,6 +88,30 @@ def test_two_planners_do_not_stay_in_office_once_one_sees_both_clusters(rig):
     wait_until(lambda: not returning.is_active(), "it to leave office", every=0.2)
     wait_until(lambda: "etcd is split" in str(returning.events()), "it to say why", every=0.2)
     wait_until(surviving.is_active, "the other to be in office", every=0.2)
+
+
+def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member(rig):
+    plane, _, returning, _, a = split_etcd(rig)
+    settings, restored = returning.config_file.read_text(), f', "{plane.etcd[-1].address}"'
+    assert restored in settings
+    returning.config_file.write_text(settings.replace(restored, ""))
+    seen = len(returning.events())
+    returning.start()
+    wait_until(lambda: returning.events()[seen:], "it to start")
+    wait_until(returning.is_active, "the old members to elect it", every=0.2)
+    calls = a.host.process.log.read_text().count("attending a planner")
+    a.restart_agent()  # It calls that planner first.
+    wait_until(
+        lambda: a.host.process.log.read_text().count("attending a planner") > calls, "its call"
+    )
+
+    only_the_other = rig.directory / "other.toml"
+    planners = plane.operator_file.read_text()
+    assert f'"{CELL}={returning.address}", ' in planners
+    only_the_other.write_text(planners.replace(f'"{CELL}={returning.address}", ', ""))
+    cordon = plane.cli("cordon", "a", file=only_the_other)
+    assert cordon.returncode == 0, cordon.stderr
+    assert "cordoned" in refusal(a)
 
 
 def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):

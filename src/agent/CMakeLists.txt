@@ -67,6 +67,7 @@ pageferry_library(agent
     membership/fleet_member.cc membership/former_sockets.cc
     membership/foreign_vms.cc
     membership/planner_call.cc
+    membership/rival_watch.cc
     membership/uplink.cc
     evidence/attendance.cc
     evidence/stores.cc

@@ -63,10 +63,18 @@ Instant Uplink::step() {
     if (now() < redial_at_) return redial_at_;
     call_.emplace(planners_[attempts_ % planners_.size()], wake_);
     session_ = {.heard = now()};
+    rivals_.emplace();
   }
   if (Result<> heard = listen(); !heard) {
     hang_up(heard.error().message);
     return redial_at_;
+  }
+  if (auto elder =
+          rivals_->look(planners_, attempts_ % planners_.size(), session_.elected_unix_ms)) {
+    log::warn("two planners are in office, so etcd may be split; leaving the later one");
+    call_.reset();
+    attempts_ = *elder;
+    return now();
   }
   report();
   return under_way_.empty() ? session_.report_due : now() + kBusyInterval;
@@ -90,6 +98,7 @@ Result<> Uplink::listen() {
       session_.has_no_copy = false;
     }
     if (orders.report_now()) session_.report_due = {};
+    session_.elected_unix_ms = orders.office().since_unix_ms();
     session_.obeyed = orders.number();
     session_.unanswered = 0;
     session_.heard = now();

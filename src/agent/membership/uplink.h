@@ -10,6 +10,7 @@
 
 #include "agent/api/control.h"
 #include "agent/membership/planner_call.h"
+#include "agent/membership/rival_watch.h"
 #include "agent/membership/store.h"
 #include "base/units.h"
 
@@ -43,6 +44,7 @@ class Uplink {
     std::map<uint64_t, Instant> written;  // When each report was, of those not yet overtaken.
     uint64_t obeyed = 0;
     uint64_t voided = 0;
+    int64_t elected_unix_ms = 0;
     Instant heard;
     int unanswered = 0;  // Reports since then.
     Instant report_due;
@@ -73,6 +75,7 @@ class Uplink {
   Instant next_complaint_;
   std::optional<PlannerCall> call_;
   Session session_;
+  std::optional<RivalWatch> rivals_;  // Of that call's planner.
 
   // The migrations whose endings are yet to be reported: each one's VM, by its id.
   std::map<std::string, std::string> under_way_;

@@ -34,6 +34,7 @@ class Leader {
 
   // Ends the term, if there is one, and stands no more.
   void resign();
+  v1::Office office();
   // Goes on with these, in the same term. Hosts get copies with the new seal when they next call.
   void replace_keys(Etcd store, const SealKey& key);
   // Fails if a thread has made no round since the last check, and hangs if the lock is stuck.

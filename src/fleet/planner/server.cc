@@ -207,6 +207,16 @@ class HostService final : public v1::Hosts::CallbackService {
     return new Session(*call, leader_, is_host_name(caller) ? caller : "");
   }
 
+  grpc::ServerUnaryReactor* GetOffice(grpc::CallbackServerContext* call, const v1::CellRef*,
+                                      v1::Office* reply) override {
+    bool is_a_host = is_host_name(caller_of(*call, tls_));
+    if (is_a_host) *reply = leader_.office();
+    grpc::ServerUnaryReactor* reactor = call->DefaultReactor();
+    reactor->Finish(is_a_host ? Status::OK
+                              : Status(grpc::PERMISSION_DENIED, "this needs a host's certificate"));
+    return reactor;
+  }
+
  private:
   Leader& leader_;
   const TlsContext tls_;
