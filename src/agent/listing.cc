@@ -54,6 +54,7 @@ std::vector<v1::Migration> Listing::migrations_on_record() {
     by_id[status.id()] = status;
   }
   for (v1::Migration& past : host_.history->all()) {
+    if (past.boot_id() != host_.boot_id) past.clear_started_steady_ms();
     if (!has_ended(past)) {
       past.clear_phase();  // Only the ledger knows how far it has come.
       past.clear_standstill();

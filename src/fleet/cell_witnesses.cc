@@ -120,6 +120,7 @@ Result<> Cell::accept_intent() {
   if (doubt().empty()) return {};
   std::vector<std::string> chosen = choose_witnesses(hosts_, {}, can_keep_a_copy);
   if (chosen.empty()) return fail("no host that can keep a copy of the intent is reporting");
+  trust_intent();
   take_in_lineages();
   enroll_hosts();
   touch();
@@ -128,7 +129,6 @@ Result<> Cell::accept_intent() {
   witnesses.clear_former();
   witnesses.set_replaced_in(intent_.version());
   intent_.clear_lost_changes();
-  trusts_intent_ = true;
   pause_if_running("an operator accepted an intent that may lack changes");
   return {};
 }

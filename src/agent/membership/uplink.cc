@@ -159,6 +159,7 @@ void Uplink::report() {
   report.set_obeyed(session_.obeyed);
   report.set_voided(session_.voided);
   report.set_unix_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  report.set_steady_ms(now().time_since_epoch() / 1ms);
   *report.mutable_facts() = facts_(vms);
   if (closed_) report.set_closed(*closed_);
   report.set_granted(store_.granted());
