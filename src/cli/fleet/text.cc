@@ -49,8 +49,12 @@ std::string state_of(const v1::Departure& vm) {
   if (!vm.not_hurried().empty())
     return fmt::format("{}, and the deadline cannot hurry it: {}", phase, vm.not_hurried());
   if (vm.phase() != v1::PHASE_UNSPECIFIED) return phase;
-  return vm.to().empty() && !vm.problem().empty() ? "stays: " + vm.problem() : "waiting";
+  if (vm.to().empty() && !vm.problem().empty()) return "stays: " + vm.problem();
+  if (vm.refusal().empty()) return "waiting";
+  return "stays, unless libvirt.migrate_command passes --tls: " + vm.refusal();
 }
+
+bool is_refused(const v1::Departure& vm) { return !vm.refusal().empty(); }
 
 bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.problem().empty(); }
 
@@ -140,7 +144,8 @@ bool has_homeless(const v1::HostStatus& host) {
 }
 
 bool would_leave_vms(const v1::HostStatus& host) {
-  return has_homeless(host) || !host.unaccounted().empty();
+  return has_homeless(host) || !host.unaccounted().empty() ||
+         std::ranges::any_of(host.departures(), is_refused);
 }
 
 std::string table(const v1::ListHostsResponse& list) {

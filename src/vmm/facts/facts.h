@@ -53,6 +53,7 @@ struct Facts {
   std::string vm;
   int64_t stopped_unix_ms = 0;    // Zero while its vCPUs run.
   std::string blocker;            // Why QEMU would refuse any migration of it.
+  std::string refusal;            // Why a move of it would be refused without TLS.
   std::vector<Attempt> attempts;  // The latest, oldest first.
 
   bool operator==(const Facts&) const = default;

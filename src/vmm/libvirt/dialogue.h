@@ -32,6 +32,7 @@ class Dialogue {
 
   void handle_progress(const Progress& progress);
   void handle_resumed();
+  void handle_review(const Review& review);
   void handle_stream();
   void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.
@@ -73,6 +74,9 @@ class Dialogue {
   Instant blockers_due_;  // kNever while QEMU has the question.
   bool blockers_may_differ_ = false;
   std::string blocker_;
+  bool needs_review_ = true;
+  bool is_refused_ = false;
+  std::string told_refusal_;
   Logbook logbook_{domain_};
   std::string greeting_;
   bool negotiated_ = false;  // On libvirt's present connection.

@@ -32,6 +32,12 @@ struct Progress {
   std::string reason;
 };
 
+// Whether pageferry would carry the domain.
+struct Review {
+  std::string refusal;            // Empty if it would.
+  bool is_of_definition = false;  // As for Domain::check_definition().
+};
+
 // All that the dialogue with libvirt does to the world. Only the proxy's thread calls it. A call
 // may wait for QEMU, as libvirt's own commands do, but never for a peer.
 class Domain {
@@ -61,6 +67,9 @@ class Domain {
   // Fails if the domain was started with something that pageferry cannot move, such as private
   // memory. Neither the guest, an agent nor the network has a say in this.
   virtual Result<> check_definition() = 0;
+  // Begins that check and those of prepare_to_leave() that change nothing, without waiting. The
+  // result goes to Dialogue::handle_review(). Returns false if it cannot begin yet.
+  virtual bool review() = 0;
   // Whether the file kPermissionFile exists.
   virtual bool may_fall_back_in_the_clear() = 0;
   // The same for kUnsupportedPermissionFile.

@@ -21,6 +21,7 @@ class ManagedVm final : private qemu::Manager {
   struct News {
     bool resumed = false;
     std::vector<Progress> progress;
+    std::optional<Review> review;
   };
 
   // Call it before main(). It looks at the machine once QEMU has built it, on a thread of its own.
@@ -32,6 +33,7 @@ class ManagedVm final : private qemu::Manager {
   Result<> steer(const pageferry_orders& orders);
   void await_settings();
   Result<> check_definition();
+  bool review();
   Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
   bool forbid_pause();
   void leave_running_to_libvirt();
@@ -60,6 +62,8 @@ class ManagedVm final : private qemu::Manager {
   void await_background();
   Result<> open(Fd monitor);
   Result<> attach(bool incoming);
+  Result<> check_movable();
+  bool refuses_definition() const { return adapter_ && adapter_->machine.refuses_definition(); }
   std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;

@@ -58,6 +58,7 @@ class Proxy final : private Domain {
   std::optional<std::string> keep_connection() override;
   std::string resolve(const std::string& address) override { return first_address_of(address); }
   Result<> check_definition() override { return vm_.check_definition(); }
+  bool review() override { return vm_.review(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
   bool may_send_unsupported_in_the_clear() override {
     return ::access(kUnsupportedPermissionFile, F_OK) == 0;
@@ -116,6 +117,7 @@ bool Proxy::take_turn() {
   }
   if (qemu_.is_closed()) return false;
   if (news.resumed) dialogue_.handle_resumed();
+  if (news.review) dialogue_.handle_review(*news.review);
   for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);
   serve_libvirt(!libvirt_ && dialogue_.is_ready() && std::exchange(is_called_, false));
   Instant deadline = dialogue_.handle_time();

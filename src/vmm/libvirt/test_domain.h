@@ -153,6 +153,7 @@ class TestDomain : private Domain {
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
   Result<> take_for_restore() override { return {}; }
   void adopt_vm() override { is_adopted = true; }
+  bool review() override { return true; }
   bool follow_memory() override { return true; }
   void finish() override { is_prepared = may_pause = false; }
 
