@@ -93,7 +93,7 @@ pageferry_library(agent
 
 add_executable(pageferry-agent main.cc sleeping_rwlock.cc waiting_libc.cc)
 target_compile_definitions(pageferry-agent PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
-target_link_libraries(pageferry-agent PRIVATE pf_agent CLI11::CLI11)
+target_link_libraries(pageferry-agent PRIVATE pf_agent pf_steady_grpc_waits CLI11::CLI11)
 install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
 pageferry_test(agent

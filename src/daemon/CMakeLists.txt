@@ -12,4 +12,8 @@ pageferry_library(daemon
 set_source_files_properties(metrics_server.cc
   PROPERTIES COMPILE_DEFINITIONS PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
 
+# A program has to link this itself, since nothing of ours calls it.
+add_library(pf_steady_grpc_waits OBJECT steady_grpc_waits.cc)
+target_link_libraries(pf_steady_grpc_waits PRIVATE pf_proto)
+
 pageferry_test(daemon SOURCES log_test.cc)

@@ -5,7 +5,7 @@ pageferry_library(planner
 
 add_executable(pageferry-planner main.cc)
 target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PAGEFERRY_VERSION}")
-target_link_libraries(pageferry-planner PRIVATE pf_planner CLI11::CLI11)
+target_link_libraries(pageferry-planner PRIVATE pf_planner pf_steady_grpc_waits CLI11::CLI11)
 install(TARGETS pageferry-planner DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
 pageferry_test(planner SOURCES seal_test.cc)
