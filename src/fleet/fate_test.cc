@@ -504,6 +504,25 @@ TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
 }
 
 // A move by hand begins and is lost between two planners.
+TEST_F(Fate, AReportThatWasHeldUpShowsNoHostToBeDrained) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  elect();
+  ASSERT_TRUE(cell_->cordon("a"));
+  pass();
+  v1::Report held_up = hosts_["a"].report;
+  hosts_["a"].silent = true;
+  pass(5s);
+  drain("a");
+  for (uint64_t number : {held_up.number() + 1, uint64_t{1}}) {
+    held_up.set_number(number);
+    cell_->handle_report("a", held_up, now_);
+    EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINING);
+  }
+  hosts_["a"].silent = false;
+  pass();
+  EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINED);
+}
+
 TEST_F(Fate, NoSingleWrongClockHidesALoss) {
   for (int kind = 0; kind < 6; ++kind) {
     const bool is_rollout = kind % 2 == 1;
