@@ -27,16 +27,6 @@ class WrongClock : public CellTest,
     move.set_started_steady_ms(now_.time_since_epoch() / 1ms);
     pass(2s);
   }
-
-  void start_rollout() {
-    v1::RolloutPlan plan;
-    plan.set_name("june");
-    plan.set_max_out_per_cell(1);
-    plan.set_max_out_per_rack(1);
-    plan.set_max_failures(3);
-    plan.set_max_fault_p99_ms(50);
-    ASSERT_TRUE(cell_->start_rollout(plan));
-  }
 };
 
 TEST_P(WrongClock, DecidesNothingAboutALossOfAHostThatWasUnheard) {
@@ -47,7 +37,7 @@ TEST_P(WrongClock, DecidesNothingAboutALossOfAHostThatWasUnheard) {
   clock_ahead_ = error_of(Wrong::kFirstPlanner);
   elect();
   if (is_earlier) lose_a_vm();
-  is_rollout ? start_rollout() : void(drain("a"));
+  is_rollout ? start_plain_rollout() : void(drain("a"));
   pass(2s);
   if (!is_earlier) lose_a_vm();
 

@@ -523,6 +523,40 @@ TEST_F(Fate, AReportThatWasHeldUpShowsNoHostToBeDrained) {
   EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINED);
 }
 
+TEST_F(Fate, AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed) {
+  for (int kind = 0; kind < 4; ++kind) {
+    const bool is_awaited = kind % 2 == 0;
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c", "d", "e"}) add_host(host, 0);
+    elect();
+    hosts_["a"].silent = true;
+    v1::Migration& move = hosts_["a"].ended.emplace_back();
+    move.set_id("by hand");
+    move.set_vm("db");
+    move.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+    move.set_role(v1::ROLE_DESTINATION);
+    move.set_peer("a");
+    move.set_phase(v1::PHASE_POSTCOPY);
+    if (is_awaited) *hosts_["b"].report.add_migrations() = move;
+    move.set_role(v1::ROLE_SOURCE);
+    move.set_peer("b");
+    move.set_outcome(v1::OUTCOME_UNKNOWN);
+    hosts_["b"].silent = kind >= 2;
+    pass(5s);
+    drain("a");
+    start_plain_rollout();
+    pass(2min);
+    restart_agent("a");
+    pass();
+    hosts_["b"].silent = false;
+    EXPECT_EQ(losses(), is_awaited ? 1 : 0) << kind;
+    EXPECT_EQ(cell_->rollout().rollout().moves_failed(), is_awaited ? 1 : 0) << kind;
+    EXPECT_EQ(cell_->rollout().rollout().paused_because().contains("lost"), is_awaited) << kind;
+  }
+}
+
 TEST_F(Fate, NoSingleWrongClockHidesALoss) {
   for (int kind = 0; kind < 6; ++kind) {
     const bool is_rollout = kind % 2 == 1;
