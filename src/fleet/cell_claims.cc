@@ -135,13 +135,37 @@ void Cell::claim_moves_of_others() {
     const Host* host = is_out(mark) ? find_host(name) : nullptr;
     if (host == nullptr || !host->present) continue;
     for (const auto& [vm, move] : host->leaving) {
-      if (move.stage != Move::Stage::kUnderWay) continue;
-      if (find_claim(name, vm, move.to) != nullptr || !has_room_for_a_claim()) continue;
-      if (std::ranges::count(intent_.claims(), name, &v1::Claim::from) >= kMostClaimsOfOthers)
-        break;
-      add_claim(*host, move);
+      if (move.stage == Move::Stage::kUnderWay) claim_if_new(*host, move);
     }
   }
+}
+
+// A move from a host in service has had no claim. Its destination still tells of it.
+void Cell::claim_moves_from_silent(const std::string& name) {
+  const Host unheard{.name = name};
+  const Host& from = hosts_.contains(name) ? hosts_.at(name) : unheard;
+  if (from.present) return;
+  for (const auto& [peer, to] : hosts_) {
+    for (const v1::Migration& m : to.migrations) {
+      if (!to.present || m.role() != v1::ROLE_DESTINATION || m.peer() != name ||
+          std::ranges::count(from.ended, digest_of(m), &Ended::digest) > 0)
+        continue;
+      auto is_its = [&](const v1::Claim& one) {
+        return one.from() == name && one.vm().name() == m.vm();
+      };
+      if (std::ranges::none_of(intent_.claims(), is_its) &&
+          claim_if_new(from, {vm_of(guess_vm(m), policy_), peer}))
+        intent_.mutable_claims()->rbegin()->set_move(digest_of(m));
+    }
+  }
+}
+
+bool Cell::claim_if_new(const Host& from, const Move& move) {
+  if (find_claim(from.name, move.vm.name, move.to) != nullptr || !has_room_for_a_claim() ||
+      std::ranges::count(intent_.claims(), from.name, &v1::Claim::from) >= kMostClaimsOfOthers)
+    return false;
+  add_claim(from, move);
+  return true;
 }
 
 // An operator or QEMU may have called it by another name.

@@ -557,6 +557,34 @@ TEST_F(Fate, AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrash
   }
 }
 
+TEST_F(Fate, AVmThatHasGoneWithASourceInServiceIsNamedToo) {
+  for (bool is_called_dead : {true, false}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+    elect();
+    hosts_["a"].silent = true;
+    v1::Migration& move = *hosts_["b"].report.add_migrations();
+    move.set_id("by hand");
+    move.set_vm("db");
+    move.set_role(v1::ROLE_DESTINATION);
+    move.set_peer("a");
+    move.set_phase(v1::PHASE_POSTCOPY);
+    for (const char* host : {"a", "b", "c"}) ASSERT_TRUE(is_called_dead || cell_->cordon(host));
+    pass(5s);
+    start_plain_rollout();
+    if (is_called_dead) {
+      EXPECT_EQ(cell_->uncordon("a", /*dead=*/true).value().losses_size(), 1);
+    }
+    pass();
+    EXPECT_THAT(cell_->show_rollout().rollout().paused_because(), testing::HasSubstr("db from a"));
+    ASSERT_TRUE(cell_->resume_rollout());
+    pass();
+    EXPECT_NE(cell_->rollout().rollout().state(), v1::Rollout::STATE_PAUSED);
+  }
+}
+
 TEST_F(Fate, NoSingleWrongClockHidesALoss) {
   for (int kind = 0; kind < 6; ++kind) {
     const bool is_rollout = kind % 2 == 1;
