@@ -585,6 +585,18 @@ TEST_F(Fate, AVmThatHasGoneWithASourceInServiceIsNamedToo) {
   }
 }
 
+TEST_F(Fate, ACordonDoesNotWaitForAMoveWhoseSourceIsSilent) {
+  begin();
+  migration("a", "db").set_phase(v1::PHASE_PREPARE);
+  pass();
+  ASSERT_TRUE(cell_->cordon("b"));
+  pass();
+  EXPECT_FALSE(hosts_["b"].report.closed());
+  hosts_["a"].silent = true;
+  pass(kFleetSilence + 1s);
+  EXPECT_TRUE(hosts_["b"].report.closed());
+}
+
 TEST_F(Fate, NoSingleWrongClockHidesALoss) {
   for (int kind = 0; kind < 6; ++kind) {
     const bool is_rollout = kind % 2 == 1;
