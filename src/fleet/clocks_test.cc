@@ -72,5 +72,19 @@ TEST_F(Clocks, ADeadlineStaysWhereItWasUnderAPlannerThatIsAhead) {
   EXPECT_TRUE(cell_->status("a").value().overdue());
 }
 
+TEST_F(Clocks, AHostThatSitsOnItsGrantIsNamedAfterAPlannerWasAhead) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  clock_ahead_ = 2h;
+  elect();
+  clock_ahead_ = 0s;
+  elect();
+  start_plain_rollout();
+  pass();
+  ASSERT_TRUE(may_reboot("a"));
+  EXPECT_EQ(cell_->rollout().held_up_size(), 0);
+  pass(65s);
+  EXPECT_EQ(cell_->rollout().held_up_size(), 1);
+}
+
 }  // namespace
 }  // namespace pageferry::fleet
