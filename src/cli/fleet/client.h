@@ -89,13 +89,19 @@ class FleetClient {
   Duration patience_{};
 };
 
-// The first failure among `answers`, if there is one.
+// Fails with the first failure's code. A planner tells of a loss only once, so it says them all.
 template <typename Reply>
 OrFailure<void> check_all(const FleetClient::Answers<Reply>& answers) {
+  OrFailure<void> all;
   for (const auto& [cell, answer] : answers) {
-    if (!answer) return std::unexpected(answer.error());
+    if (answer) continue;
+    if (all) {
+      all = std::unexpected(answer.error());
+    } else {
+      all.error().message += "; " + answer.error().message;
+    }
   }
-  return {};
+  return all;
 }
 
 }  // namespace pageferry::cli

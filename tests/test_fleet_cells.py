@@ -1,0 +1,36 @@
+"""Several cells, and a cell whose planner is cut off from its hosts."""
+
+import os
+import signal
+
+import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
+from fleets import CELL, ROLLOUT
+from rig import wait_until
+
+pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
+
+
+def test_a_resume_that_is_refused_names_the_loss_of_each_cell(rig):
+    plane = ControlPlane(rig, cells := [CELL, "west"], 1, etcd_folder=rig.truths)
+    pairs = {
+        cell: [Machine(rig, cell + n, cell, n, plane.addresses(cell), "64MiB") for n in "12"]
+        for cell in cells
+    }
+    for cell, (source, _) in pairs.items():
+        source.vmms.boot(f"db-{cell}", "16MiB")
+    plane.await_hosts(4)
+    for _, destination in pairs.values():
+        plane.ask("cordon", destination.name)
+    plane.ask(*ROLLOUT, "--detach")
+    plane.ask("rollout", "pause")
+    for cell, (source, destination) in pairs.items():
+        plane.ask("uncordon", destination.name)
+        vm = f"db-{cell}"
+        source.host.migrate(vm, destination.host, precopy_passes=0, max_rate_gbit=0.001)
+        os.kill(wait_until(destination.vmms.needed, "postcopy")[vm].pid, signal.SIGKILL)
+        assert source.host.wait(vm).outcome == "lost"
+        wait_until(lambda: plane.cli("drain", source.name, "--dry-run").returncode == 0, "a report")
+    resume = plane.cli("rollout", "resume")
+    assert resume.returncode == 5 and "db-east" in resume.stderr and "db-west" in resume.stderr
