@@ -6,8 +6,9 @@ import signal
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, ROLLOUT
+from fleets import CELL, ROLLOUT, start_fleet
 from rig import wait_until
+from rig.process import Process
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
@@ -34,3 +35,13 @@ def test_a_resume_that_is_refused_names_the_loss_of_each_cell(rig):
         wait_until(lambda: plane.cli("drain", source.name, "--dry-run").returncode == 0, "a report")
     resume = plane.cli("rollout", "resume")
     assert resume.returncode == 5 and "db-east" in resume.stderr and "db-west" in resume.stderr
+
+
+def test_a_drains_watch_ends_when_its_planner_hears_no_host(rig):
+    plane, a = start_fleet(rig, dict(a=["db"]))
+    log = rig.directory / "drain.log"
+    command = [rig.programs / "pageferry", "drain", "a", "--fleet", plane.operator_file]
+    drain = rig.adopt(Process([*command, "--patience", "10s"], log))
+    wait_until(lambda: "a is draining" in log.read_text(), "the watch")
+    a.host.kill()
+    assert drain.wait() == 3 and "has stopped" in log.read_text()
