@@ -45,3 +45,14 @@ def test_a_drains_watch_ends_when_its_planner_hears_no_host(rig):
     wait_until(lambda: "a is draining" in log.read_text(), "the watch")
     a.host.kill()
     assert drain.wait() == 3 and "has stopped" in log.read_text()
+
+
+def test_a_standby_takes_over_from_a_planner_that_most_witnesses_cannot_reach(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    active = plane.active_planner(CELL)
+    (standby,) = [it for it in plane.planners[CELL] if it is not active]
+    a.host.config["fleet.planners"] = [standby.address]
+    a.restart_agent()
+    wait_until(standby.is_active, "it to take over", every=0.2)
+    plane.ask("cordon", "a")
+    wait_until(lambda: not active.is_active(), "the other to leave", every=0.2)

@@ -11,6 +11,7 @@
 #include "fleet/planner/config.h"
 #include "fleet/planner/leader_lease.h"
 #include "fleet/planner/seal.h"
+#include "fleet/planner/seekers.h"
 #include "fleet/planner/split_watch.h"
 #include "os/thread.h"
 
@@ -58,6 +59,7 @@ class Leader {
 
  private:
   void stand_for_election(std::stop_token stop);
+  Result<std::optional<LeaderLease>> try_for_lease();
   void serve_term(LeaderLease& lease, std::stop_token stop);
   void end_term();
   void begin_round();
@@ -79,6 +81,9 @@ class Leader {
   std::optional<Etcd> next_store_;  // It is still connecting.
   Instant next_store_by_;
   Instant next_complaint_;
+  int64_t watched_lease_ = 0;
+  Synchronized<Seekers> seekers_;  // Since that was taken.
+  Instant next_count_;             // Of the witnesses among them.
 
   CheckedMutex mutex_;
   std::condition_variable_any polled_;

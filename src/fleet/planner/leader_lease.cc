@@ -46,12 +46,26 @@ etcd::TxnRequest LeaderLease::test_for_vacancy(const std::string& cell) {
   return request;
 }
 
-Result<std::optional<LeaderLease>> LeaderLease::try_take(Etcd& store, const std::string& cell,
-                                                         const std::string& holder) {
-  LeaderLease lease(store, cell);
-  etcd::TxnRequest request = test_for_vacancy(cell);
-  if (!PF_TRY(store.transact(request)).succeeded()) return std::nullopt;
+Result<int64_t> LeaderLease::read_lease(Etcd& store, const std::string& cell) {
+  etcd::TxnRequest request;
+  get(*request.add_success(), planner_key_of(cell));
+  return got(PF_TRY(store.transact(request)), 0).lease();
+}
 
+Result<v1::Intent> LeaderLease::read_intent(Etcd& store, const std::string& cell) {
+  etcd::TxnRequest request;
+  get(*request.add_success(), LeaderLease(store, cell).intent_key_);
+  v1::Intent intent;
+  if (!intent.ParseFromString(got(PF_TRY(store.transact(request)), 0).value())) intent.Clear();
+  return intent;
+}
+
+Result<std::optional<LeaderLease>> LeaderLease::try_take(Etcd& store, const std::string& cell,
+                                                         const std::string& holder,
+                                                         int64_t instead_of) {
+  LeaderLease lease(store, cell);
+  etcd::TxnRequest request;
+  require_lease(request, lease.planner_key_, instead_of);
   lease.expiry_ = now() + kPlannerLease;
   lease.lease_ = PF_TRY(store.grant_lease(kPlannerLease));
   get(*request.add_success(), lease.intent_key_);

@@ -13,9 +13,13 @@ namespace pageferry::fleet {
 // own.
 class LeaderLease {
  public:
-  // Returns nothing if another planner has the lease. `holder` is for people who look into etcd.
+  // Returns nothing if another planner has the key, unless by the lease `instead_of`. `holder` is
+  // for people who look into etcd.
   static Result<std::optional<LeaderLease>> try_take(Etcd& store, const std::string& cell,
-                                                     const std::string& holder);
+                                                     const std::string& holder, int64_t instead_of);
+  // The id of the lease by which a planner is in office, or 0.
+  static Result<int64_t> read_lease(Etcd& store, const std::string& cell);
+  static Result<v1::Intent> read_intent(Etcd& store, const std::string& cell);
 
   // A request that changes nothing, and succeeds if no planner has the lease.
   static etcd::TxnRequest test_for_vacancy(const std::string& cell);

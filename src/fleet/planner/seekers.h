@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "base/fleet_timing.h"
+#include "pageferry/v1/fleet.pb.h"
+
+namespace pageferry::fleet {
+
+// The hosts that call a planner which stands by. One keeps doing so only while it cannot attend the
+// planner that is in office.
+class Seekers {
+ public:
+  void note_call(const std::string& host, Instant now) {
+    std::erase_if(calls_, [&](const auto& entry) { return now > entry.second.last + kLongestGap; });
+    calls_.try_emplace(host, now, now).first->second.last = now;
+  }
+
+  bool has_any(Instant now) const {
+    return std::ranges::any_of(calls_, [&](const auto& entry) { return has(entry.first, now); });
+  }
+
+  // If so, that planner can confirm nothing, and this one could.
+  bool has_most_of(const v1::Witnesses& witnesses, Instant now) const {
+    auto seeks = [&](const std::string& host) { return has(host, now); };
+    return 2 * std::ranges::count_if(witnesses.hosts(), seeks) > witnesses.hosts_size();
+  }
+
+ private:
+  // In between, a host tries the others.
+  static constexpr Duration kLongestGap = 3 * kFleetSilence;
+  static constexpr Duration kPatience = 4 * kFleetSilence;
+
+  struct Calls {
+    Instant first;
+    Instant last;
+  };
+
+  bool has(const std::string& host, Instant now) const {
+    auto found = calls_.find(host);
+    return found != calls_.end() && found->second.last >= found->second.first + kPatience &&
+           now <= found->second.last + kLongestGap;
+  }
+
+  std::map<std::string, Calls> calls_;
+};
+
+}  // namespace pageferry::fleet

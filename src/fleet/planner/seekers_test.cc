@@ -1,0 +1,27 @@
+#include "fleet/planner/seekers.h"
+
+#include <gtest/gtest.h>
+
+namespace pageferry::fleet {
+namespace {
+
+TEST(Seekers, CountOnlyIfMostWitnessesKeepCalling) {
+  v1::Witnesses witnesses;
+  for (const char* host : {"a", "b", "c", "d"}) witnesses.add_hosts(host);
+  Seekers seekers;
+  Instant now;
+  auto call_for = [&](Duration time, std::initializer_list<const char*> hosts) {
+    for (Instant end = now + time; now < end; now += 1s) {
+      for (const char* host : hosts) seekers.note_call(host, now);
+    }
+    return seekers.has_most_of(witnesses, now);
+  };
+  EXPECT_FALSE(call_for(1min, {"a", "b", "x", "y"}));
+  EXPECT_FALSE(call_for(10s, {"a", "b", "c"}));
+  EXPECT_TRUE(call_for(10s, {"a", "b", "c"}));
+  EXPECT_FALSE(call_for(10s, {"a", "b"}));
+  EXPECT_FALSE(call_for(1s, {"a", "b", "c"}));
+}
+
+}  // namespace
+}  // namespace pageferry::fleet
