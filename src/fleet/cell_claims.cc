@@ -359,14 +359,21 @@ void Cell::tend_claims() {
 
 void Cell::list_arrivals() {
   for (auto& [name, host] : hosts_) host.arrivals.clear();
-  for (const auto& [name, host] : hosts_) {
-    for (const auto& [vm, move] : host.leaving) {
+  for (auto& [name, host] : hosts_) {
+    for (auto& [vm, move] : host.leaving) {
       Host* to = move.is_ordered() ? find_host(move.to) : nullptr;
       if (to == nullptr) continue;
       // A domain that is not attached goes by QEMU's own migration, which calls at no door.
       bool needs_no_door = move.vm.managed && move.vm.presence_id == 0 && to->find(vm) != nullptr;
+      if (move.confirmed == kNever || !to->present || to->may_have_unseen_vms() ||
+          to->is_receiving(vm) || to->find(vm) != nullptr)
+        move.confirmed = now_;
+      // We answer for a domain that we have ordered, and no door stops that.
+      bool is_dormant = now_ > move.confirmed + kLongSilence &&
+                        (!move.vm.managed || find_claim(name, vm, move.to) == nullptr);
       to->arrivals.push_back({.vm = move.vm,
                               .from = name,
+                              .is_dormant = is_dormant,
                               .has_got_in = move.phase >= v1::PHASE_PRECOPY || needs_no_door});
     }
   }

@@ -597,6 +597,23 @@ TEST_F(Fate, ACordonDoesNotWaitForAMoveWhoseSourceIsSilent) {
   EXPECT_TRUE(hosts_["b"].report.closed());
 }
 
+TEST_F(Fate, AMoveThatNeverComesPutsARebootOffForOnlyAMinute) {
+  for (bool managed : {false, true}) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c"}) add_host(host, 100);
+    elect();
+    move_.set_vm("db");
+    move_.set_role(v1::ROLE_SOURCE);
+    move_by_hand("b", boot("a", managed));
+    pass();
+    EXPECT_FALSE(may_reboot("b"));
+    pass(1min);
+    EXPECT_TRUE(may_reboot("b")) << managed;
+  }
+}
+
 TEST_F(Fate, NoSingleWrongClockHidesALoss) {
   for (int kind = 0; kind < 6; ++kind) {
     const bool is_rollout = kind % 2 == 1;
