@@ -265,9 +265,10 @@ def test_a_suspend_is_not_laid_on_an_order_that_fails(rig, script):
     assert alpha.agent.status("db1").guest == "paused"
 
 
-def test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed(rig):
+@pytest.mark.parametrize("kind", [{}, {"emulator": NATIVE}], ids=["ours", "native"])
+def test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed(rig, kind):
     (alpha,) = (cloud := Cloud(rig)).hosts("alpha", config=moving_by(MIGRATE))
-    booted(cloud, memory="small", vcpus=1)
+    booted(cloud, memory="small", vcpus=1, **kind)
     alpha.signal_libvirtd(signal.SIGTERM)
     for file in ("libvirt-sock-ro", "qemu/driver.pid"):
         look = [*alpha.wrapper, "test", "-e", f"/run/libvirt/{file}"]
@@ -276,18 +277,19 @@ def test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed(rig):
     assert listed(alpha) == [("failed", "none")]
 
 
-@pytest.mark.parametrize("end", ["arrives", "is booted afresh"])
+@pytest.mark.parametrize("end", ["arrives", "arrives paused", "is booted afresh"])
 def test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move(rig, end):
     operate, alpha, beta = join_a_fleet(rig, cloud := Cloud(rig), **moving_by(None))
     domain = booted(cloud, memory="private", vcpus=1)
     operate("drain", "alpha", "--detach").check_returncode()
     operate(*ROLLOUT, "--detach", "--max-out-per-cell", 1).check_returncode()
-    (move := Move(domain, alpha, beta, *CRAWL)).await_progress()
+    flags = ["--suspend"] if end == "arrives paused" else []
+    (move := Move(domain, alpha, beta, *CRAWL, *flags)).await_progress()
     for host in ("alpha", "beta"):
         operate("drain", host, "--dry-run")  # This waits for a fresh report.
     operate("drain", "alpha", "--detach").check_returncode()
     alpha.agent.stop()
-    if end == "arrives":
+    if "arrives" in end:
         alpha.virsh(f"migrate-setmaxdowntime db1 {A_MINUTE_MS}; migrate-setspeed db1 {FLAT_OUT}")
         move.succeed()
     else:
@@ -297,7 +299,7 @@ def test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_mov
         beta.virsh("create", domain.xml())
     alpha.agent.start()
     drain, rollout = operate("drain", "alpha"), operate("rollout", "status").stdout
-    expected = (0, False) if end == "arrives" else (13, True)
+    expected = (0, False) if "arrives" in end else (13, True)
     assert (drain.returncode, "may have lost" in rollout) == expected, drain.stdout + rollout
 
 

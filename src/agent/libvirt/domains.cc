@@ -323,9 +323,15 @@ std::optional<bool> Domains::has_arrived(const v1::Vm& domain) {
     const Domain* one = find_in(all);
     return one != nullptr ? one->has_arrived : std::nullopt;
   });
-  if (known != false || domain.paused() || domain.state() != v1::Vm::STATE_RUNNING ||
-      now() < glances_again_at_.load() || last_state_of(domain) != DomainState::kRunning)
+  if (known != false || domain.state() != v1::Vm::STATE_RUNNING ||
+      now() < glances_again_at_.load() ||
+      last_state_of(domain) != (domain.paused() ? DomainState::kPaused : DomainState::kRunning))
     return known;
+  // A libvirtd that has restarted leaves a domain paused if it does not know what came of its move.
+  if (std::error_code error;
+      domain.paused() && fs::last_write_time(file_of(domain).replace_extension(".pid"), error) <=
+                             fs::last_write_time(run_dir_ / "driver.pid", error))
+    return false;
   const DomainJob job = job_of(domain, [end = now() + kMoment] { return now() > end; });
   if (job == DomainJob::kAway || job == DomainJob::kRefused)
     glances_again_at_.store(now() + kRestAfterSilence);
@@ -373,6 +379,11 @@ bool Domains::has_socket() const {
 bool Domains::is_libvirtd_off() const {
   std::error_code error;
   return !has_socket() && !fs::exists(run_dir_ / "driver.pid", error) && !error;
+}
+
+// It changes the folder as it removes that file.
+bool Domains::may_libvirtd_have_run_since(int64_t unix_ms) const {
+  return was_written_since(run_dir_, unix_ms);
 }
 
 Result<> Domains::check_all_among(std::span<const v1::Vm> vms) {

@@ -65,7 +65,7 @@ class Domains {
   // only a moment, and only after a change.
   ownership::DomainState last_state_of(const v1::Vm& domain);
 
-  // Whether one of list()'s domains has been seen to run with its incoming migration over. Nothing
+  // Whether one of list()'s domains has been seen with its incoming migration over. Nothing
   // if its QEMU was not started for one. It waits only a moment.
   std::optional<bool> has_arrived(const v1::Vm& domain);
 
@@ -86,6 +86,7 @@ class Domains {
   bool has_socket() const;
   // Whether it has been stopped in order, and no call would start it.
   bool is_libvirtd_off() const;
+  bool may_libvirtd_have_run_since(int64_t unix_ms) const;  // For one that is off.
 
   // Fails if there is a domain that `vms` lacks, or if that cannot be told.
   Result<> check_all_among(std::span<const v1::Vm> vms);

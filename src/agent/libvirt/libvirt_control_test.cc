@@ -168,6 +168,7 @@ TEST_F(OrderedMoves, AreRefusedForADomainThatGoesWhileLibvirtdIsAsked) {
 TEST_F(OrderedMoves, AreNotSaidToFailIfLibvirtdCannotBeAsked) {
   libvirtd_.reset();
   std::filesystem::remove(dir_ / "libvirt-sock-ro");
+  dir_.write("qemu/driver.pid", "1");  // So it is not off.
   EXPECT_EQ(ending("false").outcome(), v1::OUTCOME_UNKNOWN);
 }
 

@@ -72,6 +72,7 @@ OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) 
   if (!*now.is_here && ran_on && now.has_heard_all) return kStayed;
   if (!*now.is_here) return is_open && transfer->carrier == kQemu ? kNotYet : kGone;
   if (now.state == DomainState::kLeftInPostcopy) return kLeftInPostcopy;
+  if (now.libvirtd_was_off && !transfer) return kStayed;
 
   // With --p2p, libvirtd carries on with a move whose virsh has died or has given up on it.
   bool is_idle = now.job == DomainJob::kNone;

@@ -46,6 +46,7 @@ struct Sighting {
   bool libvirtd_has_restarted = false;  // Since the move began.
   bool has_heard_all = false;           // That QEMU has told this agent of every try.
   bool has_run_again = false;           // That QEMU has said so, since the latest try paused it.
+  bool libvirtd_was_off = false;        // All the while since the move began.
 };
 
 // The latest try to send the domain's memory, by the word of whoever carried it. It has completed
