@@ -9,6 +9,7 @@ import test_libvirt
 from fleets import happens
 from libvirt import LoadedDomain, Move
 from rig import wait_until
+from rig.process import Process
 from test_libvirt import A_MINUTE_MS, CRAWL, booted
 from test_libvirt_attempts import join_a_fleet
 from test_packaging import PACKAGING
@@ -178,6 +179,24 @@ def test_a_late_order_does_not_reach_the_domains_next_move(cloud):
     alpha.agent.cli("postcopy", "db1").check_returncode()
     subprocess.run(order, check=True)
     move.succeed()
+
+
+def test_a_virsh_that_is_held_up_ends_with_its_move(cloud):
+    held, virsh = cloud.storage / "held", cloud.storage / "virsh"
+    hold = f'[ "$1" != migrate-postcopy ] || {{ touch {held}; exec sleep 900; }}'
+    virsh.write_text(f'#!/bin/sh\n{hold}\nexec /usr/bin/virsh "$@"\n')
+    virsh.chmod(0o755)
+    alpha, beta = cloud.hosts("alpha", "beta", config={"libvirt.postcopy_command": ["true"]})
+    domain = booted(cloud, memory="small", vcpus=1)
+    path = f"PATH={cloud.storage}:/usr/bin:/bin:/run/build/bin"
+    command = [*alpha.wrapper, "env", path, *ORDER, alpha.virsh("domuuid", "db1")]
+    (move := Move(domain, alpha, beta, "--postcopy", *CRAWL)).await_progress()
+    alpha.agent.cli("postcopy", "db1").check_returncode()
+    order = cloud.rig.adopt(Process(command, cloud.rig.directory / "order.log"))
+    wait_until(held.exists, "virsh to be held up")
+    move.abort()
+    move.fail()
+    assert order.wait() != 0 and not was_ordered(alpha)
 
 
 def test_no_command_runs_for_a_move_that_does_not_permit_postcopy(cloud):
