@@ -45,7 +45,8 @@ bool is_over(const v1::Claim& claim, const Host* from, const Host* to, bool is_t
   // It may be of another cell, or an operator may have called it by another name.
   if (!is_to_a_member || (claim.to_is_dead() && !hears_destination)) return true;
   // A source that has crashed cannot tell whether it has left a VM without some of its memory.
-  return from->parted.contains(name) || (hears_destination && !to->may_have_unseen_vms());
+  return from->parted.contains(name) || (hears_destination && !to->may_have_unseen_vms() &&
+                                         to->obeyed >= to->asked_on_a_sources_return);
 }
 
 Ending unknown_ending(const v1::Claim& claim) {
@@ -127,6 +128,14 @@ const v1::Claim* Cell::find_claim(const std::string& from, const std::string& vm
     return claim.from() == from && claim.vm().name() == vm && claim.to() == to;
   });
   return found == intent_.claims().end() ? nullptr : &*found;
+}
+
+// That source may have forgotten a move of which their latest reports are too old to tell.
+void Cell::ask_destinations_of(const std::string& from) {
+  for (const v1::Claim& claim : intent_.claims()) {
+    Host* to = claim.from() == from ? find_host(claim.to()) : nullptr;
+    if (to != nullptr) to->asked_on_a_sources_return = to->ask();
+  }
 }
 
 // A drain also answers for a VM that somebody else has begun to move.

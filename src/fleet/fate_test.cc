@@ -504,6 +504,19 @@ TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
 }
 
 // A move by hand begins and is lost between two planners.
+TEST_F(Fate, AForgottenMoveIsNotJudgedByAnOldReportOfItsDestination) {
+  begin();
+  hosts_["b"].silent = true;
+  tell_of_arrival("a", move_);
+  crash("a");
+  pass();
+  EXPECT_EQ(cell_->status("a").value().losses_size(), 0);
+  hosts_["b"].silent = false;
+  EXPECT_EQ(losses(), 0);
+  pass();
+  EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINED);
+}
+
 TEST_F(Fate, AReportThatWasHeldUpShowsNoHostToBeDrained) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 0);
   elect();
