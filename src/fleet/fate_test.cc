@@ -536,6 +536,18 @@ TEST_F(Fate, AReportThatWasHeldUpShowsNoHostToBeDrained) {
   EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINED);
 }
 
+TEST_F(Fate, ARolloutPausesForAVmThatAMoveByHandKeeps) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  v1::Vm& vm = boot("a");
+  elect();
+  start_plain_rollout();
+  move_.set_vm("db");
+  move_.set_role(v1::ROLE_SOURCE);
+  move_by_hand("b", vm).set_standstill(v1::STANDSTILL_AWAITS_OPERATOR);
+  pass();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), testing::HasSubstr("db runs nowhere"));
+}
+
 TEST_F(Fate, AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed) {
   for (int kind = 0; kind < 4; ++kind) {
     const bool is_awaited = kind % 2 == 0;
