@@ -167,7 +167,7 @@ void Cell::tend_witnesses() {
   }
   if (!can_confirm()) return;
   auto is_fit = [&](const Host& host) {
-    return can_keep_a_copy(host) && shows_a_copy(host) &&
+    return can_keep_a_copy(host) && (shows_a_copy(host) || is_among(witnesses.hosts(), host)) &&
            !may_reboot(mark_of(intent_, host.name), host);
   };
   std::vector<std::string> chosen = choose_witnesses(hosts_, witnesses.hosts(), is_fit);

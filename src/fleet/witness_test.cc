@@ -164,6 +164,17 @@ TEST_F(Witnesses, APlannerThatTrustsItsIntentHasEveryConfirmedChange) {
 }
 
 // The first planner's clock is an hour ahead, and only one host hears of its last change.
+TEST_F(Witnesses, OneIsNotReplacedWhileItsFirstCopyIsOnItsWay) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  cell_.emplace("cell", policy_, now_, 1, 1);
+  pass(kPlannerLease + 1s);
+  ASSERT_TRUE(cell_->accept_intent());
+  const int chosen = cell_->intent().witnesses().hosts_size();
+  hosts_["b"].silent = true;
+  pass();
+  EXPECT_EQ(cell_->intent().witnesses().hosts_size(), chosen);
+}
+
 TEST_F(Witnesses, AnUnconfirmedChangeFromAFastClockUndoesNoConfirmedOne) {
   for (bool is_same_planner : {true, false}) {
     hosts_.clear();
