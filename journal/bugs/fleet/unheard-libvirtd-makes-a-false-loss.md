@@ -16,8 +16,10 @@ QEMU knows its destination by an address, so a host now also answers to the addr
 
 At first the tester's case still failed: its precopy fell between two regular reports. The source now reports such a move at once, and the planner then asks the destination.
 
+Two more cases were mended later. A domain that arrives paused counts too, under the libvirtd that started it. And an order for another emulator's domain has failed if libvirtd's folder shows that it was off all the while.
+
 **What was weighed.** A host could report all its addresses, but a hostile one could then vouch for any move. To put off judging the source's `unknown` is unsafe: a rollout that starts meanwhile lists that ending as counted. So the ending is passed over, and the stored claim decides.
 
-**What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused, or if the address is neither in the destination's certificate nor the one that it calls from. So it is for an order of another emulator's domain while libvirtd is off. The source's own `status` says `unknown`, which is true.
+**What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused and its libvirtd restarts, or if the address is neither in the destination's certificate nor the one that it calls from. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
 
 **Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`.

@@ -1,6 +1,6 @@
 # A late order of postcopy reached the domain's next move
 
-**Partly fixed.** It still can if the last `virsh` itself is held up for the end of one move and the start of the next, or if `pageferry` does not find the agent. libvirt's order names no job, so nothing outside it can close that gap. Cost: three more short commands for each order.
+**Partly fixed.** It still can if libvirtd sits on the order, or the whole unit is frozen, for the end of one move and the start of the next, or if `pageferry` does not find the agent. libvirt's order names no job, so nothing outside it can close that gap. Cost: three more short commands for each order.
 
 Found by reading, and shown by an independent tester under a real systemd.
 
@@ -9,7 +9,8 @@ Found by reading, and shown by an independent tester under a real systemd.
 **Cause.** The agent kills only the `systemctl` that waits for the unit, and the unit knows only the domain's UUID.
 
 **Fix.** Just before it gives the order, `order-postcopy` asks the agent whether postcopy is due for the domain's present move. `status` now also says that it is once somebody has asked for it.
+While its `virsh` runs, it keeps asking, and kills that once the order is no longer wanted.
 
 **What was weighed.** The move's id as a further argument would change what a site's own command gets. To stop the unit, the agent would need one more right from polkit, and would have to be running.
 
-**Test.** `test_a_late_order_does_not_reach_the_domains_next_move`.
+**Test.** `test_a_late_order_does_not_reach_the_domains_next_move` and `test_a_virsh_that_is_held_up_ends_with_its_move`.

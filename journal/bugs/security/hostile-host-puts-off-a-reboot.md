@@ -1,6 +1,6 @@
 # A hostile host can put off another's reboot
 
-**Open.** No cure was found that cannot reboot a host under a real VM.
+**Partly fixed.** One false move holds a reboot up for a minute, and no planner can do more against a host that keeps at it. Cost: an honest move that cannot reach its destination for a minute may find it closed.
 
 Suspected by the audit, by reading.
 
@@ -8,15 +8,12 @@ Suspected by the audit, by reading.
 
 **Cause.** Until a move has reached its destination, only its source knows of it, and the planner believes it.
 
-**What was tried.** A draft of the planner stopped waiting for a move that had not reached its destination within a minute, and closed that host's door, which stops an agent's move safely.
-In a cell on virtual time, the host was then granted its reboot. But once the liar's report called the VM a domain, it was still refused after five minutes, as it has to be: a closed door does not stop QEMU's own migration.
-The draft was dropped. A liar defeats it with one flag, and it would turn away honest moves that are slow to start.
+**Fix.** A move that its destination has not seen for a minute, while that was reporting and knew all its VMMs, holds only its room. That also ends the wait for a move with a mistyped address.
+An earlier draft made an exception for all domains, which a liar defeats with one flag. Now only a domain with a claim is excepted. Any other is no worse off than one that libvirt sends unannounced.
 
-**What was only weighed.** To stop waiting for a domain too needs something else to keep it out.
-The hook does once the grant is posted, but the planner cannot know that a host has it, or that no domain has just got past it.
-And no such cure would keep a liar from holding a rollout up, since [one report of a loss has to pause it](../../../docs/threat-model.md).
+**What failed.** In a cell on virtual time, a liar that gave its VM another name every 35 s still kept the reboot off. Nor can any cure keep it from holding a rollout up, since [one report of a loss has to pause it](../../../docs/threat-model.md).
 
 **Why no planner can cure it.** The hostile host need not lie. While the other is in service, it can send it a real VM without precopy, and then hold that VM's memory back.
 Both hosts' reports are then those of an honest postcopy on a slow or cut link, whose destination must not be rebooted. Whatever a planner does about false reports, only an operator can tell these two apart.
 
-**Test.** `test_a_host_cannot_put_off_anothers_reboot_by_a_move_that_never_comes` is expected to fail. Its control calls the sender dead.
+**Tests.** `Fate.AMoveThatNeverComesPutsARebootOffForOnlyAMinute`. `test_a_host_cannot_put_off_anothers_reboot_by_a_move_that_never_comes` is expected to fail. Its control calls the sender dead.

@@ -1,0 +1,13 @@
+# A VM that went with its source was passed over if its move had no claim
+
+**Fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began.
+
+Found by an independent tester.
+
+**How it showed.** A move by hand was in postcopy when its source crashed. If the reboot took over a minute, a rollout ran on, and a drain that had not heard the source succeeded. If the source was called `--dead`, the answer named no VM. Nor did a rollout pause for a VM that such a move kept for `retry`.
+
+**Cause.** Only moves off a host that is out have claims. Without one, the source's `unknown` was dated by the move's start, which lay before the drain or the rollout. An old disk's records look the same.
+
+**Fix.** The destination tells them apart: it still waits for that move. Such an ending now counts. And a move that a destination shows from a silent host gets a claim when that is called dead, or when a rollout would end without it. A kept VM needs no claim.
+
+**Test.** `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
