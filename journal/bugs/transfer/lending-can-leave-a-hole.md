@@ -22,6 +22,7 @@ The first replaces an expected failure that waited for the page to be taken back
 **Without that gap** lending is refused, before the VM is paused. A first cure left such a VMM to be ended by the second failure. To go on would let another thread's mapping into the guest's memory, and trade a lost VM for wrong bytes.
 The library cannot make the gap, since the VMM has mapped its memory before it attaches. `RLIMIT_DATA` would keep out only private, writable mappings, and fail the VMM's own allocations.
 And the kernel's own touch of a hole, as in `KVM_RUN`, fails with `EFAULT`, which only the VMM can repeat. The gap is looked for once, so a VMM that fills it, or asks for that very address, can still be ended.
+That ending is right, since another mapping then lies in the guest's memory. To look for the gap before each mapping was weighed, and not tried: a VMM that fills it would then hold its move every time, where today the kernel has to fail as well.
 
 **Tests.** `TakeBackWithRoomTest.ThreadsWaitAtAHoleWhichNoOtherMappingIsGiven`. `TakeBackTest.OutlivesTwoFailedMappings` was an expected failure without a gap, and now has one, since `TakeBackWithoutRoomTest.IsRefused`. The failures are acted out.
 
