@@ -4,8 +4,9 @@
 
 | bug | state |
 | --- | --- |
-| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | open |
+| [A host that crashes just as it is granted a reboot counts as patched](crash-passes-for-a-patch.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
+| [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
@@ -23,6 +24,7 @@
 | [A cordoned host took a VM after a crash, or in a cell that had stopped](cordon-confirmed-with-the-door-open.md) | fixed |
 | [A rollout succeeded, and a drain said nothing, though a VM had gone with its source](cordon-hides-a-vm-lost-with-its-source.md) | fixed |
 | [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
+| [A cordoned host stayed open for a source that was silent](cordoned-host-open-for-a-silent-source.md) | fixed |
 | [A cordoned host took a VM from `pageferry migrate`](cordoned-host-takes-a-vm.md) | fixed |
 | [A rollout ran on over a VM whose destination was called dead while its source was silent](dead-destination-beside-a-silent-source.md) | fixed |
 | [A host that was called dead, and came back with its grant, was not counted as out](dead-host-back-with-a-grant.md) | fixed |
@@ -31,6 +33,7 @@
 | [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | fixed |
 | [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | fixed |
 | [`drain` exited with 0 on a report that was older than the command](drain-answers-from-an-old-report.md) | fixed |
+| [A drain succeeded on a report that had been held up](drain-believes-a-late-report.md) | fixed |
 | [A drain called a VM lost that had been taken over](drain-keeps-a-loss-that-was-taken-back.md) | fixed |
 | [A drain that had lost a VM succeeded, and said nothing](drain-loses-a-vm-in-silence.md) | fixed |
 | [A drain succeeded over a domain that QEMU's own migration had lost](drain-missed-qemus-own-move.md) | fixed |
@@ -44,6 +47,7 @@
 | [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | fixed |
 | [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
 | [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
+| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | fixed |
 | [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
 | [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
@@ -51,7 +55,9 @@
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
 | [A fleet overlooked a VM that a move had left paused](fleet-overlooks-a-vm-left-paused.md) | fixed |
 | [A drain or a rollout said nothing of a VM that it had left stopped](fleet-passed-over-a-stopped-vm.md) | fixed |
+| [With several cells, `uncordon --forget` could not be repeated](forget-cannot-be-repeated-among-cells.md) | fixed |
 | [A VM that was booted after a crash passed for the one that had been lost](fresh-vm-passes-for-a-lost-one.md) | fixed |
+| [A host that sat on its grant was not named after a planner's clock had been ahead](grant-dated-by-its-number.md) | fixed |
 | [A host that was taken out of its fleet took VMs while it held a grant](grant-forgotten-outside-the-fleet.md) | fixed |
 | [A host was granted a reboot and listed as draining](granted-host-listed-as-draining.md) | fixed |
 | [A drain said "may have been lost" of a domain that never ran on its host](half-arrived-domain-called-lost.md) | fixed |
@@ -63,6 +69,7 @@
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
 | [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
+| [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | fixed |
 | [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
 | [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | fixed |
@@ -70,24 +77,29 @@
 | [Moves were counted twice if their host was cordoned while it was unheard](moves-counted-twice-after-a-cordon.md) | fixed |
 | [A move was not counted if it ended while its rollout was aborted](moves-of-an-aborted-rollout-were-not-counted.md) | fixed |
 | [A namesake's move passed for one whose id no planner had heard](namesake-passes-for-an-unheard-move.md) | fixed |
+| [A daemon did not connect again after its clock was set back](no-reconnection-after-a-step.md) | fixed |
 | [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | fixed |
 | [An old disk brought back a grant that had been given back](old-disk-revives-a-grant.md) | fixed |
 | [An old intent erased a later grant from a host's disk](old-intent-erases-a-grant.md) | fixed |
 | [A drain called a VM lost that it had moved](old-loss-laid-on-a-later-drain.md) | fixed |
 | [Moves from before a rollout paused it](old-moves-pause-a-rollout.md) | fixed |
 | [An old move on a restored disk was called a loss of a later drain](old-open-record-called-a-loss.md) | fixed |
+| [A VM "may have been lost" because its destination's report was late](old-report-makes-a-false-loss.md) | fixed |
 | [`uncordon --forget` succeeded under a planner that cannot forget](older-planner-did-not-forget.md) | fixed |
 | [One host could lock every host out of its cell](one-host-locks-a-cell-out.md) | fixed |
 | [`cordon` went to a host's former cell](order-goes-to-a-former-cell.md) | fixed |
+| [A planner that reached etcd and no host kept its cell stopped](planner-cut-off-from-its-hosts.md) | fixed |
 | [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
 | [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |
 | [A cordoned host took VMs for as long as QEMU's own migration to it lasted](qemus-move-kept-a-door-open.md) | fixed |
+| [A reboot was granted over a VM that is neither libvirt's nor uses the library](reboot-over-a-foreign-vm.md) | fixed |
 | [A domain that a draining host had turned away "may have been lost"](refused-domain-was-called-lost.md) | fixed |
 | [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |
 | [Replacing a planner's certificates could end its term](reload-cost-a-planner-its-lease.md) | fixed |
 | [A planner's restart hid a VM that had arrived stopped](restart-hid-a-stopped-arrival.md) | fixed |
 | [A cancelled move on a restored disk paused a rollout](restored-cancel-called-a-loss.md) | fixed |
 | [An old move on a restored disk passed for the one that had lost its VM](restored-disk-hides-a-loss.md) | fixed |
+| [A refused resume named only the first cell's loss](resume-hides-the-second-cells-loss.md) | fixed |
 | [`rollout resume` passed over a loss that no status had shown](resume-passed-over-a-loss-in-another-cell.md) | fixed |
 | [`rollout resume` went on over a lost VM that nobody had been shown](resume-swallowed-a-loss.md) | fixed |
 | [A rollout was done without the hosts that its planner had not heard](rollout-done-without-a-host.md) | fixed |
@@ -98,6 +110,7 @@
 | [A rollout stood still for ever and named no host](rollout-stood-still-and-named-no-host.md) | fixed |
 | [A newline in a planner's key file stopped a sound cell](seal-depended-on-line-ends.md) | fixed |
 | [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
+| [A witness was replaced while its first copy was on its way](slow-witness-was-replaced-at-once.md) | fixed |
 | [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |
 | [A user's suspend was laid on an order that had failed](suspend-was-laid-on-a-failed-order.md) | fixed |
 | [An `uncordon` that was not confirmed was acted on](unconfirmed-uncordon-acted-on.md) | fixed |
@@ -111,6 +124,7 @@
 | [A deadline's order to switch over was not repeated if it was void](void-switch-over-not-repeated.md) | fixed |
 | [A watch gave up, with 15, on a deadline that gRPC had ended early](watch-gave-up-on-an-early-deadline.md) | fixed |
 | [A watch succeeded for a rollout that lacked a host which was not cordoned](watch-passed-a-host-that-had-asked-to-reboot.md) | fixed |
+| [A watch exited with 0 though one cell had never begun the rollout](watch-succeeds-for-a-cell-that-never-began.md) | fixed |
 | [A watched rollout exited with 0 when its cell stopped](watch-succeeds-when-its-cell-stops.md) | fixed |
 | [The kernel's write tracking was believed unless a VMM said otherwise](write-tracking-believed-unasked.md) | fixed |
 | [One wrong clock hid a lost VM from a drain or a rollout](wrong-clock-hid-a-loss.md) | fixed |

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | partly fixed |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
 | [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
@@ -15,6 +14,7 @@
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [The packaged move of a busy domain never ended](busy-domain-stayed-in-precopy.md) | fixed |
+| [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | fixed |
 | [A destination wrote to the disks of a domain that it never got](claim-wrote-the-disks.md) | fixed |
 | [A `cont` by the monitor at the end of a paused move loses the domain](cont-by-the-monitor-loses-a-paused-domain.md) | fixed |
 | [A move that fails in the blackout leaves the domain defined at the destination](definition-left-at-the-destination.md) | fixed |

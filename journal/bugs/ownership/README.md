@@ -13,7 +13,6 @@
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
-| [A stale QEMU overwrites the true VM's data as it exits](stale-qemu-writes-as-it-exits.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
 | [A VM without a fence leaves a record that says it has one](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
@@ -116,6 +115,7 @@
 | [A source that could not save an ending never learnt it](source-never-learnt-an-unsaved-ending.md) | fixed |
 | [A restarted source asked a dead VMM to pause for ever](source-spun-on-a-dead-vmm.md) | fixed |
 | [A host ran its paused copy of a VM that it had seen run since](stale-copy-runs-after-a-later-run.md) | fixed |
+| [A stale QEMU overwrites the true VM's data as it exits](stale-qemu-writes-as-it-exits.md) | fixed |
 | [A source that had been stalled handed over a VM that had been booted afresh beside it](stalled-agent-missed-a-fresh-boot.md) | fixed |
 | [A stalled source lost a VM that it could have saved](stalled-source-lost-a-saved-vm.md) | fixed |
 | [A stalled VMM revived a move that had failed without it](stalled-vmm-revived-a-move.md) | fixed |

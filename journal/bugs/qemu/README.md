@@ -7,11 +7,13 @@
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
+| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
 | [A move aborted a QEMU whose LSI controller was busy](busy-lsi-controller-aborted-qemu.md) | fixed |
 | [`cache=unsafe` was not refused](cache-unsafe-not-refused.md) | fixed |
+| [A command of the adapter's keeps QEMU 7.2 from exiting](command-keeps-qemu-from-exiting.md) | fixed |
 | [After a slow handover, a `cont` that failed cost the domain](cont-failed-after-the-handover.md) | fixed |
 | [`cont` took the disks before the gate held it](cont-took-the-disks.md) | fixed |
 | [A qcow2's external data file was not compared](data-file-is-not-compared.md) | fixed |
@@ -30,6 +32,7 @@
 | [A guest that kept its failover card held the move open](failover-card-held-the-move.md) | fixed |
 | [Writes to the flash just before the stop were erased](flash-writes-were-erased.md) | fixed |
 | [A disk that had grown during a move arrived with its old size](grown-disk-arrived-short.md) | fixed |
+| [A guest that panicked or powered off as it was stopped ran on at the destination](guest-ends-as-it-is-stopped.md) | fixed |
 | [A guest could make its QEMU grow without end](guest-events-piled-up.md) | fixed |
 | [A guest that went to sleep as the pause began was aborted or woken](guest-slept-as-the-pause-began.md) | fixed |
 | [On QEMU 10, a held reset had already reset the devices](held-reset-wiped-memory.md) | fixed |

@@ -4,12 +4,14 @@
 
 | bug | state |
 | --- | --- |
+| [No alert fired for a VM that its move left paused](no-alert-for-a-vm-left-paused.md) | partly fixed |
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
 | [One move has several blackouts](one-move-has-several-blackouts.md) | partly fixed |
 | [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
 | [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
 | [After a `retry` or a restart, the blackout is too short or laid on the wrong step](blackout-after-a-retry.md) | fixed |
+| [`PageferryBlackoutLong` missed or misfired across a restart of the agent](blackout-alert-across-a-restart.md) | fixed |
 | [Under libvirt the status gave three times the true blackout](blackout-counted-from-the-order.md) | fixed |
 | [A blackout was too short, or passes too few, after crashes near the pause](blackout-short-after-a-crash.md) | fixed |
 | [A blackout was shown without the time that the resume took](blackout-without-the-resume.md) | fixed |
@@ -38,6 +40,8 @@
 | [A name stood for an older move once the latest was forgotten](forgotten-move-uncovered-an-older.md) | fixed |
 | [A host with a long history forgot its newest moves](full-history-forgets-the-newest.md) | fixed |
 | [`pageferry_migrations_total` counts a move twice, or never](move-counts-twice-or-never.md) | fixed |
+| [`PageferryCellWithoutPlanner` was silent when all planners were down](no-alert-for-a-cell-of-dead-planners.md) | fixed |
+| [No alert fired for a domain that QEMU's own migration froze or lost](no-alert-for-qemus-own-moves.md) | fixed |
 | [An old disk called a running VM STILL PAUSED, for good](old-disk-called-a-running-vm-paused.md) | fixed |
 | [Only one end of a move that stood still said what it waited for](one-end-did-not-say-what-it-waited-for.md) | fixed |
 | [An ordered move fell back from `precopy` to `prepare`](ordered-move-fell-back-to-prepare.md) | fixed |

@@ -4,9 +4,9 @@
 
 | bug | state |
 | --- | --- |
-| [A hostile host can put off another's reboot](hostile-host-puts-off-a-reboot.md) | open |
 | [A VMM that kept its memory's file busy as it attached froze the agent](attaching-vmm-froze-the-agent.md) | partly fixed |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](holes-in-a-ledger-delay-others.md) | partly fixed |
+| [A hostile host can put off another's reboot](hostile-host-puts-off-a-reboot.md) | partly fixed |
 | [Any local user could keep a host from being rebooted](local-user-blocks-a-reboot.md) | partly fixed |
 | [An incoming VMM emptied the file that the source was still sending](an-incoming-vmm-emptied-a-file-in-use.md) | fixed |
 | [One host could fill the VMM that was launched for another](another-host-could-fill-a-launched-vmm.md) | fixed |

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [A cancel during the launch leaves a named file's huge pages reserved](cancelled-launch-keeps-huge-pages.md) | open |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
@@ -15,14 +14,17 @@
 | [A user that could not be looked up stopped the agent for good](agent-stopped-for-good.md) | fixed |
 | [A restarted agent waited for dead VMMs, and would not stop](agent-waited-for-dead-vmms.md) | fixed |
 | [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | fixed |
+| [A cancel during the launch left a named file's huge pages reserved](cancelled-launch-keeps-huge-pages.md) | fixed |
 | [`check` said "ready" where no domain could attach](check-did-not-try-qemu.md) | fixed |
 | [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
 | [An empty or zero value meant something wider](empty-values-meant-something-wider.md) | fixed |
 | [Every package called itself 0.1.0](every-package-had-one-version.md) | fixed |
+| [A failed `mprotect` ended the agent, and a failed `madvise` a VMM that was lent pages](failed-calls-aborted.md) | fixed |
 | [A move failed to a host that has several addresses or names](hosts-with-several-addresses-or-names.md) | fixed |
 | [A keeper ran on cores that were set aside for guests](keeper-left-the-agents-cores.md) | fixed |
+| [A shutdown lost an arriving domain if libvirt was installed after the agent](late-libvirt-is-not-waited-for.md) | fixed |
 | [A cancel during the launch left a VMM behind](launched-vmm-left-behind.md) | fixed |
 | [A launched VMM was shut out once its launcher had exited](launched-vmm-shut-out.md) | fixed |
 | [A VMM could make the agent wait in `close`](lingering-sockets.md) | fixed |
@@ -50,3 +52,4 @@
 | [`adopt --undo` shut out a domain that started meanwhile](undo-shut-a-starting-domain-out.md) | fixed |
 | [The guard against other ledgers passed when the agent did not answer](upgrade-guard-failed-open.md) | fixed |
 | [An upgrade after a failed move shut a running VM out](upgrade-shut-a-running-vm-out.md) | fixed |
+| [Upgrading the agent first, as the guide says, un-adopted the host](upgrading-the-agent-first-unadopts.md) | fixed |

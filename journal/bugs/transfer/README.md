@@ -6,6 +6,7 @@
 | --- | --- |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
+| [An expired certificate, or a stepped clock, froze a postcopy that was cut](expired-certificate-froze-a-postcopy.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
@@ -48,6 +49,7 @@
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
 | [A chunk that took over 0.3 s on its lane never arrived](slow-chunk-never-arrives.md) | fixed |
 | [A link that was slower than `link.rate` was sent everything many times](slow-link-is-sent-everything-again.md) | fixed |
+| [Sound lanes were dropped as silent when an agent's cores were full](sound-lanes-dropped-on-full-cores.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
