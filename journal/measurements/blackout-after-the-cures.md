@@ -36,3 +36,24 @@ So all cures together cost QEMU about 5 ms under TCG and 2 to 13 ms under KVM, a
 | `packet-three-sources`, its worst VM | 5.5, 4.1, 7.7 (void) | 7.4 (void), 4.2, 4.9 |
 
 Steal or a late emulator voided those three, and the rest show no difference beyond their noise. Neither scenario has a slowed link. Domains, UEFI and network storage were again not timed.
+
+## After the cures of lanes, images and equal states, on b6700620
+The same method. Since 57bca516 each stop looks at QEMU's jobs and exports, an image with lazy refcounts is locked in the pause, and a source's lane reads at most 32 frames in a turn.
+
+| VM | 17adea34 | worst | b6700620 | worst |
+| --- | --- | --- | --- | --- |
+| QEMU, 4 vCPUs under TCG | 15.0, 14.5, 16.8 | 21.8 | 18.9, 20.8, 21.2 | 23.4 |
+| The same with a qcow2 | 18.8, 18.5, 19.0 | 23.8 | 22.5, 24.7, 24.2 | 27.9 |
+| The same with lazy refcounts | 18.4, 18.9, 18.3 | 21.5 | 22.8, 25.8, 26.7 | 31.7 |
+| QEMU, 64 vCPUs under KVM, with a qcow2 | 59.3, 62.5, 64.9 | 71.6 | 66.4, 67.9, 68.9 | 78.6 |
+
+| | 17adea34 | b6700620 |
+| --- | --- | --- |
+| `busy-2m`, 1,620 to 1,877 faults: p99 in ms | 3.4, 3.3, 3.7 | 3.4, 3.5 (void), 3.9 (void) |
+| Its slowest | 6.0, 4.4, 5.3 | 12.9, 14.9 (void), 7.0 (void) |
+| Its total, in s | 12.5, 12.6, 12.7 | 12.7, 12.9, 12.7 |
+| `storm-2m`, 1,135 to 1,202 faults: p99 in ms | 197, 192, 196 | 200, 198, 195 |
+| Its total, in s | 3.15, 3.17, 3.18 | 3.18, 3.20, 3.21 |
+
+All cures together still cost QEMU about 5 ms, or 4 to 8 with lazy refcounts, and a move takes about 1% longer. The p99 is within its noise.
+**The slowest fault of `busy-2m` was worse in all three pairs.** A late emulator voided two of those, and the cause was not sought.
