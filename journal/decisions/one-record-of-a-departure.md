@@ -7,7 +7,8 @@
 - It goes when that move ends and the VM cannot have left, when the VM comes back, when a boot is admitted, or on `abandon NAME --not-running-elsewhere`.
 - For a boot, the agent asks the host that it names. That answers "it runs here", "no", "ask this next host" or "I cannot tell". Only "no" admits.
 - A refusal makes the record *firm*: nobody is asked again. A supervisor that keeps trying would otherwise get in whenever the VM is restarted on its new host.
-- A fenced VM is refused only for "it runs here", so its failover needs no word. A VM with a manager gets no record, since that moves it unseen too.
+- A fenced VM is refused only for "it runs here", so its failover needs no word.
+- [A lead](../bugs/ownership/host-has-no-lead.md) is a weaker record, for a VM with a manager, after an arrival that may be a namesake's, and to a host that has asked before a boot.
 
 **The costs.** A VM without a fence needs the word on a host that it has left, if a host on its way is silent for 3 s, and after any refusal. It cannot boot there while that host's agent is down. Another VM of the same name is refused too. A move syncs one more file as it begins, and each name that has left keeps a link and a file. Nothing is added to the blackout.
 
@@ -25,4 +26,4 @@ To let `abandon --yes` count as the word would have kept the runbook a step shor
 
 A VM that is lost on its way back leaves two hosts that name each other. [The model](../../lab/model/boots.pml) shows that the search must not end when it meets a host again, since the VM may have moved back between two questions. It ends when it meets the same move again.
 
-**What is left.** No record shows a cold boot on another host. A host that reboots with a `state_dir` that is empty, old or unreadable has forgotten. A destination of 17adea34 still says "no" too readily, and its library boots without an agent whatever the record says. Two VMs of one name share a record. [The fence](fence.md) covers these.
+**What is left.** No record shows a cold boot on a host that asks nobody. A host that reboots with a `state_dir` that is empty, old or unreadable has forgotten. A destination of 17adea34 still says "no" too readily, and its library boots without an agent whatever the record says. Two VMs of one name share a record. [The fence](fence.md) covers these.

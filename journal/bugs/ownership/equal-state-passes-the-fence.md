@@ -1,18 +1,15 @@
 # A stale copy passes the fence when the VM saves the same state again
 
-**Partly fixed.** Cost: none.
+**Fixed.** That holds with today's agents and libraries at both ends. Cost: each save adds an entry, in the write that it made anyway.
 
 Found by an independent tester, with a VMM whose state is all in guest memory. A copy was refused after a wrong `take-over`. At the VM's next move it started by itself, and the rightful copy was refused.
 
-**Cause.** A destination looked its entry up by the digest at each try, and found the latest pause with that state.
+**Cause.** A destination looked its entry up by the digest, and found the latest pause with that state.
 
-**Fix.** It takes its entry's number at the first look that finds the digest, and goes by that from then on.
+**The first fix** kept the entry's number from the first look. A state that was first loaded during the later pause, as by `retry`, still passed.
 
-**What is left.** A state that is first loaded, as by a `retry`, during a later pause with the very same bytes is taken for that pause. Its destination then has the same bytes and reads the same mark as that pause's rightful one, so no rule on those can tell the two apart. These were weighed:
-- To refuse a digest that also has a stale entry would refuse every second move of a VMM whose state never changes.
-- To let the first load claim the entry would give it to the stale state whenever that is quicker, and bar a true `retry`.
-- The entry's number could travel with the state. But the library of 17adea34 hands every byte to its VMM's `load`, and version 9 of the wire has no other field for it. This has to wait for the next version.
+**The second.** Both agents write the move's id into a word of the ledger. The source puts 28 bits of it into the entry's number, and a destination passes over the entries of other moves. The library of 17adea34 finds them by the digest, as before.
 
-A VMM avoids the bug by saving anything that differs between pauses, such as a clock. QEMU does.
+**A wrong guess.** That the entry's number had to travel with the state, and so wait for the next version of the wire. The move's id travels already.
 
-**Tests.** `test_nor_when_the_vm_saves_the_same_state_again` in [test_fence_memory.py](../../../tests/test_fence_memory.py), and `ALaterPauseWithTheSameStateMakesNoCopyFresh`. `test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**Tests.** `test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), `test_nor_when_the_vm_saves_the_same_state_again` in [test_fence_memory.py](../../../tests/test_fence_memory.py), and `NorAStateThatIsFirstLoadedThen`.

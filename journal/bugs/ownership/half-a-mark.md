@@ -10,7 +10,8 @@ Found by an independent tester. A VM had two disks, and writes to the second hun
 
 **What failed.** The design added the copy's own entry to every place first. But a boot is taken before its agent refuses it, so a supervisor's refused boots would have filled the mark with fresh entries, and pushed the paused copy out.
 
-**What is left.** Storage that begins to hang between the two writes. No write is atomic with another or with the guest's first instruction, so a death there has to refuse a sound copy or admit a stale one. The copy is kept, and removing the mark frees it.
-Two ways round were weighed. A last write that says "it did start" is missing both after such a death and after a crash of the host that has lost it, unless it is flushed, and then it is the new last write. And a second disk that still calls the copy fresh proves nothing: so does each host's own disk, or one that the other VMM lacked.
+**The second fix,** for storage that begins to hang between the two writes. The destination's ledger outlives its VMM, and proves that it never ran the VM. Its agent already told the source so. Now the destination's entry has its attempt's id, and the source's agent passes the proof on to its VMM. That counts as fresh if the only entry after its own is that attempt's, and is still fresh. No operator's word can stand in for the proof.
 
-**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py). `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**What is left.** A destination that loses power there, or a boot that dies there, leaves no proof. No write is atomic with the guest's first instruction, so that has to refuse a sound copy or admit a stale one. The proof also reaches only the source's own VMM, and not that of a `retry`, for which no cure was built. The copy is kept, and removing the mark frees it.
+
+**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.

@@ -1,16 +1,13 @@
 # Two fresh copies that start at once beside a reader's lock both run
 
-**Open.** Found by reading, and then shown.
+**Fixed.** Cost: beside such a reader, each write of the mark takes two more. A VMM that dies between them holds the other copies up until the reader has ended, or an operator removes its token.
 
-A backup has locked all of the fence's file for reading. One fresh copy has read the mark, and its write is slow. Another starts meanwhile, and the first then writes the old mark back and starts too.
+Found by reading, and then shown. A backup had locked all of the fence's file for reading. One fresh copy had read the mark, and its write was slow. Another started meanwhile, and the first then wrote the old mark back and started too.
 
 **Cause.** [Beside a reader](readers-lock-voids-the-fence.md) only a shared lock can be had, which keeps boots off but no other fresh copy.
 
-**What was weighed.**
-- To wait for the reader would let any backup hold a VM in its blackout.
-- To look for the other's shared lock: `F_OFD_GETLK` names only one of the locks in the way, and that may be the reader's.
-- `flock()` as a second lock: on NFS it is in the reader's way, and so no different from the first.
+**Fix.** They take turns by a token that only one can create: an attribute of the image, or a link beside the directory's file. Its holder also has a shared lock. So once the reader has gone, an exclusive lock proves the token dead, and the next probe removes it.
 
-It takes two fresh copies that are both told to start: a wrong order, or a standby. Let no backup lock the fence's files.
+**What was weighed.** To wait for the reader would let any backup hold a VM in its blackout. `F_OFD_GETLK` may name only the reader's lock, and on NFS `flock()` is in the reader's way too. The wrong guess was that the cure had to be a lock.
 
-**Tests.** `test_of_two_copies_beside_a_reader_only_one_starts` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**Tests.** `test_of_two_copies_beside_a_reader_only_one_starts` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader`. It was tried only on a local disk.

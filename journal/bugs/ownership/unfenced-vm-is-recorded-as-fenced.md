@@ -1,13 +1,15 @@
-# A VM without a fence leaves a record that says it has one
+# A boot is left to a fence that cannot refuse it
 
-**Partly fixed.** Cost: two questions to the VMM in each move, both outside the blackout.
+**Fixed.** Cost: a VM that has not run since its last move, as one that arrived paused, needs an operator's word to boot at its source while its destination is silent.
 
-Found by an independent tester of [the record of a departure](../../decisions/one-record-of-a-departure.md). The fence's directory was unmounted before a move, or the destination had none. A supervisor's restart at the source then got in while either agent was down, and both copies ran.
+Found by two independent testers of [the record of a departure](../../decisions/one-record-of-a-departure.md). The fence's directory was unmounted before a move, or the destination had none, or the source booted the VM before it had mounted it. That boot got in while either agent was down, and both copies ran.
 
-**Cause.** The source went by what its VMM had said of the fence as it attached, and a later answer could not make the record stricter.
+**Cause.** The record said "fenced" on the word of the VMM that had left. But what counts is whether the VMM that boots shares a fence with the one that runs.
 
-**Fix.** The agent asks again as the move begins, and once more before it dismisses the VMM, whose pause has just used the storage.
+**The first fix** asked the source's VMM again as the move began and ended. That stays, for a pause that could not be marked.
 
-**What is left.** A destination that lacks the source's fence. No frame of the frozen wire says so, and no cure was built. The source could ask after the move, but would have to wait until the new VMM has looked at its own disks. `pageferry check` at the destination names such a VM.
+**The second.** The mark has the answer: a saved state is fresh there until a run is noted. So a boot that finds a fresh saved state, or no mark, knows that its fence has missed the last run. It tells the agent, and the record becomes that of a VM without a fence. This also covers storage that only seems shared.
 
-**Tests.** The last two in [test_departures.py](../../../tests/test_departures.py). The second is expected to fail.
+**A wrong guess.** That the destination had to tell the source, for which the wire has no field.
+
+**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it in [test_departures.py](../../../tests/test_departures.py).

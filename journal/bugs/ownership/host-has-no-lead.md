@@ -1,0 +1,19 @@
+# A host boots a VM though another would have said that it runs
+
+**Partly fixed.** Cost: such a boot waits up to 3 s for a silent host. Each domain that has left keeps a link and a file.
+
+Known from earlier testers, in three forms. In each, all agents answered.
+1. A domain was started at its source after its move had ended.
+2. A namesake arrived, which removed [the record](../../decisions/one-record-of-a-departure.md) of the VM that had left.
+3. A VM went from a to b to c, stopped, and was booted on a. Then b or c booted it too.
+
+**Cause.** A record could cost an operator's word, so none was kept where plain use must need none.
+
+**Fix.** A *lead* is a record that refuses only if a host says that the VM runs, and never becomes firm.
+1. A domain leaves one, with its ticket, so that another UUID is not refused. `pageferry-qemu` asks before it starts QEMU.
+2. An arrival from any but the record's host leaves the record as a lead.
+3. The question has the asker's address. A host that has had the VM, and says no, keeps a lead to the asker.
+
+**What is left.** Silence admits these boots, since an evacuation looks the same. A host that the VM never left asks nobody, so no other can know of a boot there. There is one record for a name, which a namesake's departure replaces. And a search that ends in a circle leaves no lead. No cure was built for the last two.
+
+**Tests.** [test_libvirt_departures.py](../../../tests/test_libvirt_departures.py), and in [test_departures.py](../../../tests/test_departures.py) `test_no_boot_after_a_cold_boot_on_an_earlier_host` and the four after it, of which two are expected to fail.
