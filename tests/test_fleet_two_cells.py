@@ -1,9 +1,14 @@
 """Commands that speak to several cells at once."""
 
+import os
+import signal
+
+import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from fleets import ROLLOUT, patch
 from rig import wait_until
+from rig.process import Process
 
 
 def start(rig, **cells):
@@ -34,3 +39,20 @@ def test_forgetting_a_host_can_be_repeated(rig):
     x.host.kill()
     wait_until(lambda: plane.hosts()["x"].get("silent"), "its silence", every=0.2)
     assert [plane.cli("uncordon", it, "--forget").returncode for it in "xxq"] == [0, 0, 4]
+
+
+@pytest.mark.parametrize("begins", ["before the watch", "after it"])
+def test_a_watch_prints_a_cells_loss_while_the_other_cell_goes_on(rig, begins):
+    plane, _, _, x, y = start(rig, a="east", w="west", x="west", y="west")
+    begin = [*ROLLOUT, "--detach", "--max-out-per-cell", 1]  # The turn is w's, which keeps it.
+    x.vmms.boot("bank", "16MiB")
+    plane.ask(*begin, *(["--cell", "east"] if begins == "after it" else []))
+    log = rig.directory / "watch.log"
+    rig.adopt(Process(plane.cli_command("rollout", "status", "--watch"), log))
+    wait_until(log.read_text, "the watch")
+    plane.ask(*begin)
+
+    x.host.migrate("bank", y.host, precopy_passes=0, max_rate_gbit=0.001)
+    os.kill(wait_until(y.vmms.needed, "postcopy")["bank"].pid, signal.SIGKILL)
+    assert x.host.wait("bank").outcome == "lost"
+    wait_until(lambda: "bank" in log.read_text(), "the watch to name it")

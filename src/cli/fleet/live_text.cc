@@ -1,5 +1,6 @@
 #include "cli/fleet/live_text.h"
 
+#include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -27,6 +28,11 @@ void LiveText::show(const std::string& text) {
   std::vector<std::string> lines;
   for (std::string line; lines.size() < most && std::getline(stream, line);) lines.push_back(line);
   canvas_.draw(lines);
+}
+
+void LiveText::warn(const std::string& line) {
+  if (is_terminal_) canvas_.draw({});
+  fmt::print(stderr, "{}", line);
 }
 
 }  // namespace pageferry::cli

@@ -16,6 +16,8 @@ class LiveText {
   ~LiveText() { show(""); }
 
   void show(const std::string& text);
+  // Prints a line that stays, to stderr.
+  void warn(const std::string& line);
 
  private:
   const bool is_terminal_;
