@@ -89,7 +89,7 @@ groups:
           increase((
             pageferry_blackout_duration_seconds_count
             - ignoring (le) pageferry_blackout_duration_seconds_bucket{le=~"1(\\.0)?"}
-          )[15m:]) > 0
+          )[15m:5s]) > 0
         labels: {severity: warning}
         annotations:
           summary: A VM that left {{ $labels.instance }} was paused for over a second.
