@@ -10,6 +10,8 @@ from fleets import ROLLOUT, patch
 from rig import wait_until
 from rig.process import Process
 
+pytestmark = pytest.mark.heavy
+
 
 def start(rig, **cells):
     plane = ControlPlane(rig, ["east", "west"], 1, etcd_folder=rig.truths)
