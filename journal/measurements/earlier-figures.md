@@ -3,6 +3,54 @@
 These are from before deltas and the present control of the link. [docs/performance.md](../../docs/performance.md) has later runs of the same scenarios,
 and [the machine](../../docs/performance.md#earlier-commits). Figures are of 85b3b1e unless another commit is named.
 
+## With whole pages
+The baseline is commit 92447ca. On busy-2m it ran in turn with the rounds. † marks earlier runs of it on the same
+kind of machine: three of lone-fault-2m, light-storm-2m, database-2m and each 1 GiB scenario without a cut,
+and one of the rest. Figures are of a scenario's first VM. The floor is what the wire or the outage takes.
+
+| scenario | figure | floor | must | aim | baseline: median (range) | now: median (worst) |
+| --- | --- | --- | --- | --- | --- | --- |
+| busy-2m | fault p99 ms | about 2.2 | < 5 | 3 | 3.08 (3.02 to 3.25) | **3.13** (3.40) |
+| | link busy % | | 90 | 97 | 92.6 (89.4 to 96.5) | **97.1** (95.9) |
+| | blackout ms | | 50 | 10 | 2.7 (2.6 to 5.2) | **3.0** (4.6) |
+| | total s | | | | 14.7 (14.6 to 15.3) | **12.4** (12.8) |
+| lone-fault-2m | fault p99 ms | 1.07 | < 5 | 1.4 | 2.18 (1.99 to 2.25) † | **2.16** (2.36) |
+| lone-fault-1g | slowest fault ms | 344 | 348.6 | | 358.5 (348.2 to 440.8) † | **345.6** (345.8) |
+| storm-2m | slowest fault ms | 201.7 | 215 | 206.7 | 203.5 † | **199.4** (201.7) |
+| shared-link | fault p99 ms | 1.07 | < 5 | 2.5 | 4.52 † | **2.80** (3.34) |
+| noisy-neighbours | fault p99 ms | 1.07 | < 5 | | 3.57 † | **2.67** (3.04) |
+| light-storm-2m | slowest fault ms | | 60 | 20 | 68.0 (62.3 to 71.1) † | **22.3** (23.8) |
+| light-1g | postcopy s | | 1 | | 0.60 (0.46 to 0.64) † | **0.26** (0.29) |
+| | slowest fault ms | | | 120 | 371.6 (370.9 to 403.2) † | **151.4** (182.0) |
+| database-2m | total s | | 13.7 | | 18.9 (18.1 to 18.9) † | **10.7** (11.0) |
+| | postcopy s | | 3.5 | 2 | 1.68 (1.47 to 1.76) † | **1.18** (1.20) |
+| | slowest fault ms | | 100 | | | **9.1** (10.8) |
+| | stall s | | | | 79.3 (75.3 to 82.0) † | **39.8** (40.5) |
+| slow-link | fault p99 ms | 2.26 | < 5 | 3 | 3.41 † | **3.11** (3.46) |
+| stuck-bulk | fault p99 ms | 1.07 | < 5 | | 2.72 † | **2.60** (2.63) |
+| cut-urgent | slowest fault ms | | 200 | 75 | 78.9 † | **60.4** (72.4) |
+| cut-1g | slowest fault ms | 344 | 480 | 360 | 531 † | **354.9** (356.2) |
+| dark-link | slowest fault ms | 1000 | 1500 | 1100 | 1272 † | **1015.9** (1028.4) |
+| kill-agents | slowest fault ms | 200 | 1000 | 300 | 281 † | **252.2** (274.4) |
+| cancel | outcome | | cancelled | | | cancelled |
+
+![Each run of four scenarios, at the baseline and now](performance.svg)
+
+`./dev trial plot performance.csv performance.svg` draws this.
+
+- Against the baseline, light-storm-2m is three times as fast, the database has half the stall in 57% of
+  the time, and busy-2m's link is fuller. **The fault p99 of busy-2m and lone-fault-2m is no better.**
+  In busy-2m the source uses 3.7 to 4.2 cores against 2.8 to 2.9, for a shorter time.
+- The floor of storm-2m holds only if all 300 pages are asked for at one instant with none under way.
+  Four runs were a little under it.
+- With `precopy_passes` 0, the database's stall was 329 s, and its postcopy took 5.8 s, over the
+  scenario's 3.5 (one run, on commit 7a4cdc0).
+- [Other workloads](other-workloads.md) have single runs. A storm of 300 vCPUs on 4 KiB pages has a p99 of 8 to 10 ms.
+- **A kernel queue** was measured only on [an earlier commit and a crowded machine](kernel-queue-size-and-cost.md).
+  Through `tc tbf` dropped to 9 Gbit, 0.2% of samples of the backlog were over
+  512 KiB, against 41% with no bound. At 25 Gbit TCP did not fill the link, so that case shows nothing.
+  The largest backlog was over 512 KiB in every run, and the fault p99 over 5 ms (11.5 to 77 ms).
+
 ## With a dirty log
 The same kind of machine, with whole pages. Scenarios ran with TLS, and SQLite and QEMU without.
 
