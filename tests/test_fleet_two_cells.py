@@ -10,7 +10,7 @@ from fleets import ROLLOUT, patch
 from rig import wait_until
 from rig.process import Process
 
-pytestmark = pytest.mark.heavy
+pytestmark = pytest.mark.usefixtures("grpc_over_tls")
 
 
 def start(rig, **cells):
