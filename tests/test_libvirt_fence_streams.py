@@ -1,10 +1,9 @@
 """The fence of a suspended domain that QEMU's own stream carries to another QEMU."""
 
-import contextlib
+import os
 
 import pytest
 import test_libvirt_11
-from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from rig import RigError, wait_until
 from test_libvirt import moved
@@ -67,14 +66,29 @@ def test_a_stale_domain_stays_so(rig, how):
     vm.here.virsh("dump", "--memory-only", "db1", vm.cloud.storage / "memory")
 
 
-@known_issue("a boot between a save and its restore is missed")
-def test_a_saved_domain_is_stale_after_a_later_boot(rig):
-    vm = Suspended(rig)
+@pytest.mark.parametrize("libvirt", [9, 11])
+def test_a_saved_domain_is_stale_after_a_later_boot(request, rig, libvirt):
+    vm = Suspended(rig, request.getfixturevalue("cloud") if libvirt == 11 else None)
     vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
     vm.there.virsh("create", vm.domain.xml())
     vm.there.virsh("destroy", "db1")
+    with pytest.raises(VirshError, match="this copy is stale"):
+        vm.here.virsh("restore", "--running", file)
     vm.here.virsh("restore", file)
-    with contextlib.suppress(VirshError):
+    with pytest.raises(VirshError, match="this copy is stale"):
         vm.here.virsh("resume", "db1")
-    with the_known_issue():
-        assert vm.here.virsh("domstate", "db1") == "paused"
+    assert vm.here.virsh("domstate", "db1") == "paused"
+    (mark,) = vm.cloud.storage.rglob("db1@*")
+    mark.unlink()
+    os.removexattr(vm.domain.disk, "user.pageferry.fence")
+    vm.here.virsh("resume", "db1")
+
+
+def test_a_snapshot_with_memory_can_be_restored_though_the_domain_has_run_on(rig):
+    vm = Suspended(rig)
+    vm.here.virsh("resume", "db1")
+    file, disk = vm.cloud.storage / "memory", "vda,snapshot=no"
+    vm.here.virsh("snapshot-create-as", "db1", "--no-metadata", "--memspec", file, "--diskspec", disk)
+    vm.here.virsh("destroy", "db1")
+    vm.there.virsh("restore", file)
+    assert vm.there.virsh("domstate", "db1") == "running"

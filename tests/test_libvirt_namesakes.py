@@ -160,6 +160,7 @@ def test_a_domain_that_the_agent_cannot_look_at_does_not_pass_for_another(rig):
     kill_both(alpha, beta)
     await_the_question(alpha)
     kept = alpha.agent.status("db1").id
+    os.removexattr(domain.disk, "user.pageferry.fence")  # It would refuse so old a state.
     restore()
     said = alpha.agent.cli("retry", kept, "--not-started-elsewhere")
     assert said.returncode == 5 and "is stale" in said.stderr, said

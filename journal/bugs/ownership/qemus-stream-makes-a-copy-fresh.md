@@ -1,6 +1,6 @@
 # QEMU's own stream makes a stale copy fresh
 
-**Partly fixed.** Cost: a stale copy can no longer be saved or migrated, and QEMU's own migration reads the mark once in its downtime.
+**Partly fixed.** Cost: a stale copy can no longer be saved or migrated, and QEMU's own migration reads and writes the mark in its downtime. A saved state runs only once, unless the mark is removed.
 
 Found by an independent tester. `virsh resume` said "this copy is stale". After `save` and `restore`, or `migrate --parallel`, it succeeded.
 
@@ -9,7 +9,9 @@ Found by an independent tester. `virsh resume` said "this copy is stale". After 
 **Fix.** `migrate` fails for a stale copy, as a pause by pageferry does. The fence is asked again once the guest stands still for the stream's end, and cancels a migration that has become stale meanwhile.
 We had feared for an operator who wants that guest's memory, but `virsh dump --memory-only` needs no migration. Only a mark that shows a later run refuses: a host whose fence fails must still be able to save its guests as it shuts down.
 
-**What is left.** A boot between the stream's end and its load, as between a `save` and its `restore`. The stream would have to name its entry. These were rejected, by reading QEMU 7.2 and 10:
+**Second bug.** A boot between the stream's end and its load was missed, as between a `save` and its `restore`. We thought that the stream would have to name its entry. But it has a name already: the nanosecond at which the guest's clock stopped, which the next QEMU loads.
+So the source adds an entry with the digest of that, and the next QEMU looks it up before its first `cont`. A source that runs on withdraws the digest, since its stream is then a snapshot, which comes with its own disks.
+These had been rejected, by reading QEMU 7.2 and 10:
 
 | option | |
 | --- | --- |
@@ -17,4 +19,6 @@ We had feared for an operator who wants that guest's memory, but `virsh dump --m
 | The spare bytes of the section `globalstate`, which every QEMU ignores | The variable is static, so its address could be had only from QEMU's machine code |
 | "Was streamed" in the source's entry, which the next QEMU takes for its own | A revert to a snapshot with memory looks the same, and is sound. So does a restore on disks that were rolled back |
 
-**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). `test_a_saved_domain_is_stale_after_a_later_boot` is expected to fail.
+**What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry.
+
+**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the one after it.

@@ -160,6 +160,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   const uint64_t digest = digest_of(state);
   is_source_ = false;
+  knows_origin_ = true;
   has_copy_ = true;
   for (Place& place : places_) {
     place.entry = OwnEntry(vm_, place.entry.whole_lock());
@@ -285,6 +286,50 @@ void Fence::handle_arrival() {
   if (state_ == State::kRunning) return;
   state_ = State::kStopped;
   name_copy_where_missing();
+}
+
+// A host whose fence fails must still be able to save its guests.
+void Fence::note_stream(std::span<const std::byte> name) {
+  ScopedLock lock(mutex_);
+  const uint64_t digest = stream_ = digest_of(name);
+  std::ignore = at_each_place([&](Place& place) {
+    return update(place, Purpose::kPause, [&](Mark& mark) {
+      if (mark.find_fresh(vm_, digest) != nullptr) return;
+      mark.note(
+          vm_, {mark.draw_number(static_cast<uint32_t>(digest), place.entry.whole_lock()), digest});
+    });
+  });
+  unlock_unheld();
+}
+
+void Fence::forget_stream() {
+  ScopedLock lock(mutex_);
+  const uint64_t digest = std::exchange(stream_, 0);
+  if (digest == 0) return;
+  std::ignore = at_each_place([&](Place& place) {
+    return update(place, Purpose::kPause, [&](Mark& mark) {
+      if (const Mark::Entry* entry = mark.find_fresh(vm_, digest))
+        mark.note(vm_, {.number = entry->copy.number});
+    });
+  });
+  unlock_unheld();
+}
+
+Result<> Fence::follow_stream(std::span<const std::byte> name) {
+  ScopedLock lock(mutex_);
+  if (knows_origin_) return {};
+  const uint64_t digest = digest_of(name);
+  Result<> seen = at_each_place([&](Place& place) -> Result<> {
+    const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+    const Mark::Entry* entry = mark.find(vm_, {.digest = digest});
+    if (entry != nullptr && entry->is_stale != 0) {
+      place.entry = OwnEntry(vm_, place.entry.whole_lock());
+      place.entry.set_digest(digest);
+    }
+    return learn(place, mark);
+  });
+  knows_origin_ = seen.has_value();
+  return seen;
 }
 
 Result<> Fence::handle_opening() {

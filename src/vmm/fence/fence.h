@@ -61,6 +61,12 @@ class Fence {
   // For a VM that has come without that, by the VMM's own means. Any later run makes it stale.
   // This includes let_go().
   void handle_arrival();
+  // Such a stream gets an entry of its own, by bytes that tell it from all others. If its source
+  // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
+  void note_stream(std::span<const std::byte> name);
+  void forget_stream();
+  // Makes this copy stale if the stream is that it came by. It does nothing after expect().
+  Result<> follow_stream(std::span<const std::byte> name);
   // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.
   // Any later run makes it stale too. It fails as start() would.
   Result<> handle_opening();
@@ -163,6 +169,8 @@ class Fence {
   std::vector<Place> places_ PF_GUARDED_BY(mutex_);
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
+  uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
+  bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

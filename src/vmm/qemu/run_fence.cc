@@ -184,13 +184,23 @@ Result<> RunFence::admit_cont() {
   if (has_refused_resume_) PF_TRY(check());
   gate_.await("start");
   follow_disks();
+  PF_TRY(check_origin());
   return check();
 }
 
-// The stream does not say which copy it holds, so the QEMU that loads it would pass for fresh.
-Result<> RunFence::admit_stream() {
+// A stream's name is the nanosecond at which the guest's clock has stopped, which it carries.
+Result<> RunFence::admit_stream(bool is_at_end) {
   follow_disks();
-  return check_not_stale();
+  std::ignore = check_origin();
+  PF_TRY(check_not_stale());
+  const int64_t name = is_at_end && link_.check() && !runs_() ? clock_() : 0;
+  if (name != 0) note_stream(std::as_bytes(std::span(&name, 1)));
+  return {};
+}
+
+Result<> RunFence::check_origin() {
+  const int64_t name = is_of_a_boot_ || has_run_ || !link_.check() ? 0 : clock_();
+  return name != 0 ? follow_stream(std::as_bytes(std::span(&name, 1))) : Result<>();
 }
 
 // Nothing tells of an image that a mirror has brought, or left behind for others to use.
@@ -208,6 +218,7 @@ void RunFence::pass() {
   has_run_ = true;
   has_jobs_ = false;  // The lock stands for them.
   follow_disks();
+  forget_stream();
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = start();
     if (started) return keep_renewing();

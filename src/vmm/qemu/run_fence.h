@@ -44,7 +44,8 @@ class RunFence final : public fence::Fence {
   void reserve_if(bool is_writing);
   Result<> note_tables();
   Result<> admit_cont();
-  Result<> admit_stream();
+  Result<> admit_stream(bool is_at_end);
+  Result<> check_origin();
   void pass();
   void follow_disks();
 
@@ -67,6 +68,7 @@ class RunFence final : public fence::Fence {
   void* (*make_arguments_)() = link_("qdict_new");
   void (*free_arguments_)(void* arguments) = link_("qdict_unref");
   void (*free_list_)(void* list) = link_("qlist_unref");
+  int64_t (*clock_)() = link_("cpu_get_clock");
   bool (*runs_)() = link_("runstate_is_running");
   bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
   void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
@@ -77,7 +79,7 @@ class RunFence final : public fence::Fence {
   const Exports qemu_;
   Notifier machine_built_{.context = this};
   Notifier shutdown_{.context = this};
-  StreamCheck streams_{gate_, [this] { return admit_stream(); }};
+  StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
   bool is_of_a_boot_ = false;
   bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
   bool has_run_ = false;

@@ -24,7 +24,7 @@ void StreamCheck::install() {
 }
 
 void StreamCheck::migrate(void* arguments, void* answer, QemuError** error) {
-  const Result<> admitted = catching(std::ref(installed->admit_));
+  const Result<> admitted = catching([] { return installed->admit_(false); });
   if (admitted) return installed->qmp_migrate_(arguments, answer, error);
   installed->make_error_(error, __FILE__, __LINE__, "StreamCheck", "%s",
                          admitted.error().message.c_str());
@@ -36,7 +36,7 @@ int StreamCheck::handle_step(Notifier* /*notifier*/, void* step) {
   if (*static_cast<int*>(step) != kPrecopyNotifyComplete || installed->gate_.is_saving() ||
       ::gettid() == ::getpid())
     return 0;
-  if (const Result<> admitted = catching(std::ref(installed->admit_)); !admitted) {
+  if (const Result<> admitted = catching([] { return installed->admit_(true); }); !admitted) {
     say({"QEMU's migration is cancelled, since ", admitted.error().message});
     installed->cancel_migration_(nullptr);
   }

@@ -11,7 +11,7 @@ namespace pageferry::qemu {
 // stream's end. There is one in a process, and it lasts until QEMU exits.
 class StreamCheck {
  public:
-  StreamCheck(Gate& gate, std::function<Result<>()> admit)
+  StreamCheck(Gate& gate, std::function<Result<>(bool is_at_end)> admit)
       : gate_(gate), admit_(std::move(admit)) {}
 
   // Call it on QEMU's main thread, before that serves a monitor.
@@ -30,7 +30,7 @@ class StreamCheck {
                       const char* format, ...) = link_("error_setg_internal");
 
   Gate& gate_;
-  const std::function<Result<>()> admit_;
+  const std::function<Result<>(bool is_at_end)> admit_;
   QmpHandler* qmp_migrate_ = nullptr;
   Notifier notifier_{.notify = handle_step};
 };
