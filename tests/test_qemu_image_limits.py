@@ -3,11 +3,14 @@
 import os
 import random
 import shutil
+import subprocess
 
 import pytest
 from counting import Counting
 from qemu.versions import QEMU
 from rig import wait_until
+from shims import preloading
+from support import ENDLESS
 from test_qemu_disks import drive, holds_the_write, image, move
 from test_qemu_images import NO_COPY, REPLACED, on_base, overlay, run
 from test_qemu_machines import assert_moves, assert_stays, pair
@@ -81,6 +84,42 @@ def test_nor_onto_a_hosts_own_that_differs_in_any_one_byte(rig, a, b, kind, time
     os.utime(other, (time, time))
     leaving, _ = pair(rig, a, b, QEMU, *options)
     assert_stays(a, b, leaving, NO_COPY)
+
+
+def on_own_bases(rig, a, b):
+    """Returns both QEMUs, their bases, and a file that holds up the reading of those."""
+    top, switch = overlay(rig, base := large_base(rig)), rig.directory / "slow"
+    other = shutil.copy(base, rig.directory / "other")
+    a.wrapper = b.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=switch)
+    both = pair(rig, a, b, QEMU, drive(top), on_base(top, other))
+    wait_until(lambda: not any(map(reads_a_base, both)), "the bases to be read")
+    return *both, (base, other), switch
+
+
+def reads_a_base(vm):
+    return "pf-base" in subprocess.check_output(["ps", "-Lo", "comm", f"{vm.process.pid}"], text=True)
+
+
+def test_bases_that_are_touched_in_precopy_hold_no_move_up(rig, a, b):
+    _, arriving, bases, switch = on_own_bases(rig, a, b)
+    begun = a.migrate("db1", b, ENDLESS).id
+    a.wait(begun, lambda now: now.phase == "precopy")
+    switch.touch()
+    for base in bases:
+        os.utime(base)
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
+
+
+def test_a_guest_is_not_stopped_until_a_base_has_been_read_after_a_commit(rig, a, b):
+    leaving, _, _, switch = on_own_bases(rig, a, b)
+    switch.touch()
+    (disk,) = leaving.monitor.execute("query-block")
+    for command in f'qemu-io {disk["device"]} "write -P 1 1048640k 1"', "commit all":
+        assert leaving.human(command) == ""
+    leaving.monitor._events.clear()
+    assert move(a, b) == "failed" and "still reading the base" in leaving.log.read_text()
+    assert leaving.status() == "running" and "STOP" not in str(leaving.monitor._events)
 
 
 def test_nor_onto_another_build_of_a_compressed_base(rig, a, b):

@@ -1,6 +1,6 @@
 # A guest was moved onto a base that differs between the samples
 
-**Fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when the destination has done so. One whose source is still reading at the pause fails, and can be repeated.
+**Fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when the destination has done so. One whose source is still reading at its end fails before the guest stops, and can be repeated.
 
 Known from [the design of the comparison](../../decisions/comparing-disks.md). A test then changed one byte of a host's own base, raw or qcow2, and the dry run said that the VM fits.
 
@@ -13,6 +13,9 @@ A source begins as it starts. A destination describes its machine only once it h
 - That the list of a qcow2's clusters was no weaker than the file's length. A tester moved a VM onto another build of a compressed base.
 - That every move would have to read every base, since neither end knows the other's file. The file system tells: another host can only have a copy of a local file, and mostly has the very same one on a network. So those are not read, and pass only as the same file, or with the same length, time and samples.
 
+**What the fix brought.** An independent tester saw that Nova touches its bases, which made a hash unknown in mid-move. A file with another time is still read again. But if the pause comes first, its last hash counts, unless QEMU itself may have written it: nobody else may change a base that is in use.
+A source also used to save a state that said "still reading", which no `retry` could have loaded.
+
 **Not chosen.** To keep the hash in an attribute of the base, for the next QEMU. Any tenant's QEMU could then falsify it for all. To have the source wait before it calls would run into `migration.peer_timeout`.
 
-**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte` and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
+**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the two after it, and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.

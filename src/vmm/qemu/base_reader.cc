@@ -56,8 +56,16 @@ std::shared_ptr<BaseReader::Reading> BaseReader::find(const std::string& name) {
 std::shared_ptr<BaseReader::Reading> BaseReader::replace(const std::string& name,
                                                          const FileVersion& version) {
   auto reading = std::make_shared<Reading>(version);
-  auto earlier = readings_.with([&](auto& all) { return std::exchange(all[name], reading); });
-  if (earlier) earlier->has_ended = true;
+  readings_.with([&](auto& all) {
+    auto earlier = std::exchange(all[name], reading);
+    if (!earlier) return;
+    earlier->has_ended = true;
+    FileVersion touched = earlier->version;
+    std::get<int64_t>(touched) = std::get<int64_t>(version);
+    const uint64_t digest = earlier->digest;
+    if (touched == version)
+      reading->earlier_digest = digest != 0 ? digest : earlier->earlier_digest;
+  });
   return reading;
 }
 
@@ -86,6 +94,16 @@ void BaseReader::note(const std::string& name, const FileVersion& version, uint6
 
 void BaseReader::tell(ImageTraits& image, const FileVersion& version) {
   if (auto known = find(image.name); known && known->version == version) known->tell(image);
+}
+
+void BaseReader::recall(ImageTraits& image) {
+  auto reading = find(image.name);
+  if (!reading || image.is_writable || image.data_digest != 0) return;
+  const auto [device, inode, bytes, time] = reading->version;
+  if (inode != image.inode || bytes != image.file_bytes) return;
+  const uint64_t digest = reading->digest;
+  image.data_digest = digest != 0 ? digest : reading->earlier_digest;
+  if (image.data_digest != 0) image.is_being_read = false;
 }
 
 void BaseReader::await(ImageTraits& image, Instant deadline) {

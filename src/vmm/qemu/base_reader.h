@@ -27,10 +27,13 @@ class BaseReader {
   void tell(ImageTraits& image, const FileVersion& version);
   // The same once more, for one that was being read.
   void await(ImageTraits& image, Instant deadline);
+  // Gives one that has no hash the last that its file had, if only the time has changed since.
+  void recall(ImageTraits& image);
 
  private:
   struct Reading {
     FileVersion version;
+    uint64_t earlier_digest = 0;
     std::atomic<uint64_t> digest = 0;
     std::atomic<bool> has_ended = false;
     std::atomic<bool> is_awaited = false;

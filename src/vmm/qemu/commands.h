@@ -37,6 +37,8 @@ Result<> call_after_plugs(void (*call)());
 // The commands that write or close an image fail from now on if `admit` does. `done` follows each,
 // in either case. Both may be called in a coroutine.
 void ask_before_writes(Result<> (*admit)(bool writes_raw_disks), void (*done)());
+// Whether a commit or a reopening has been among them.
+bool may_have_written_a_base();
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

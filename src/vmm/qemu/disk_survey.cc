@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "os/wait.h"
+#include "vmm/qemu/commands.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -138,6 +139,14 @@ void DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
   for (auto& [_, disk] : disks) {
     if (disk.is_copied) continue;
     for (ImageTraits& image : disk.images) bases_.await(image, deadline);
+  }
+}
+
+// Nobody else may change a base that is in use.
+void DiskSurvey::recall_bases(Traits::Disks& disks) {
+  if (may_have_written_a_base()) return;
+  for (auto& [_, disk] : disks) {
+    for (ImageTraits& image : disk.images) bases_.recall(image);
   }
 }
 

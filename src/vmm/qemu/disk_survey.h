@@ -35,6 +35,8 @@ class DiskSurvey {
   void read_ahead();
   // Adds what has been read of them by then.
   void await_bases(Traits::Disks& disks, Instant deadline);
+  // For when there is no time left to read one again that has been touched, as Nova often does.
+  void recall_bases(Traits::Disks& disks);
 
  private:
   struct Digests {

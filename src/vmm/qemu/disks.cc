@@ -112,6 +112,12 @@ Result<Traits> Disks::describe(const Traits& lasting) {
 Result<> Disks::prepare_to_leave() {
   leaving_ = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
   survey_.await_bases(leaving_, now() + kPatienceForBases);
+  survey_.recall_bases(leaving_);
+  for (const auto& [_, disk] : leaving_) {  // No destination could load such a state.
+    auto image = std::ranges::find_if(disk.images, &ImageTraits::is_being_read);
+    if (!disk.is_copied && image != disk.images.end())
+      return fail(kRefused, "QEMU is still reading the base {}. Try again soon", image->name);
+  }
   BigLock lock(qemu_);
   for (const std::string& name : block_layer::transient_bitmaps())
     say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});
@@ -127,6 +133,7 @@ Result<> Disks::note_present() {
     disk.is_copied = leaving_[address].is_copied;  // A manager has ended its mirrors by now.
   }
   leaving_ = std::move(at_rest);
+  survey_.recall_bases(leaving_);
   return {};
 }
 
@@ -161,6 +168,7 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
   traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
   if (has_copy_to_sample(sources.disks, traits.disks))
     traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kAll));
+  survey_.recall_bases(traits.disks);
   PF_TRY(check_can_run(sources, traits));
   for (const auto& [thing, _] : needs) {
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);

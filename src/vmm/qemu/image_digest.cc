@@ -66,6 +66,7 @@ class Qcow2 {
     Bytes header = data_.read(0, 104);
     if (header.size() < 104 || big_endian<uint32_t>(header, 0) != 0x514649FB) return false;
     cluster_bits_ = big_endian<uint32_t>(header, 20);
+    disk_bytes_ = big_endian<uint64_t>(header, 24);
     tables_ = big_endian<uint32_t>(header, 36);
     tables_offset_ = big_endian<uint64_t>(header, 40);
     bool is_encrypted = big_endian<uint32_t>(header, 32) != 0;
@@ -75,6 +76,7 @@ class Qcow2 {
            tables_ <= kMostTables;
   }
 
+  uint64_t disk_bytes() const { return disk_bytes_; }
   static bool is_compressed(uint64_t entry) { return (entry & kCompressed) != 0; }
   static bool has_data(uint64_t entry) {
     return is_compressed(entry) || ((entry & kOffset) != 0 && (entry & kZeros) == 0);
@@ -135,7 +137,7 @@ class Qcow2 {
   std::vector<unsigned char> unpacked_;
   const bool has_base_;
   uint32_t cluster_bits_ = 0;
-  uint64_t tables_ = 0, tables_offset_ = 0;
+  uint64_t disk_bytes_ = 0, tables_ = 0, tables_offset_ = 0;
 };
 
 // Calls `visit(place, bytes)` for all but the file's holes. Returns whether it got through.
@@ -189,7 +191,8 @@ uint64_t digest_of_data(const Fd& file, ImageKind kind,
   };
   const bool is_read = kind.is_qcow2 && image.read_header() ? image.for_each_cluster(add_cluster)
                                                             : for_each_piece(file, add);
-  return is_read ? digest : 0;
+  // An image hides what its base has beyond its end.
+  return is_read ? digest + (kind.has_base ? image.disk_bytes() : 0) : 0;
 }
 
 }  // namespace pageferry::qemu
