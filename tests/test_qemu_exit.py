@@ -2,11 +2,13 @@
 
 import contextlib
 import signal
+import time
 
 import pytest
 from counting import Counting
 from qemu.versions import QEMU
 from rig import RigError, wait_until
+from rig.process import PATIENCE_S
 
 pytestmark = pytest.mark.heavy
 
@@ -18,9 +20,10 @@ def test_a_qemu_exits_that_is_told_to_while_the_adapter_asks(rig, a, b):
         vm = Counting(rig, a, QEMU, *options)
         other = Counting(rig, b, QEMU, *options, incoming=True)
         a.migrate("db1", b)
+        deadline = time.monotonic() + PATIENCE_S
         with contextlib.suppress(RigError, OSError):  # It may have moved by now.
             while "pageferry is moving" not in vm.human("x 0"):
-                pass
+                assert time.monotonic() < deadline
             vm.process.signal(signal.SIGTERM)
         vm.process.wait()
         a.wait("db1")

@@ -54,12 +54,12 @@ Result<> clear_variables_before_their_load() {
 
 }  // namespace
 
-void FirmwareVariables::find() {
+void FirmwareVariables::find(bool needs_clearing) {
   if (!link_.check()) return;
   flashes_ = devices_.find(root_(), "cfi.pflash01");
   files_.clear();
   for (Object* device : devices_.find(root_(), "uefi-vars-sysbus")) {
-    has_service_ = true;
+    needs_clearing_ = needs_clearing;
     Property* property = find_property_(device, "jsonfile");
     char** name = property != nullptr ? address_of_(device, property->field) : nullptr;
     if (name == nullptr || *name == nullptr) continue;
@@ -71,7 +71,7 @@ void FirmwareVariables::find() {
 }
 
 Result<> FirmwareVariables::expect_load() {
-  if (has_service_) PF_TRY(clear_variables_before_their_load());
+  if (needs_clearing_) PF_TRY(clear_variables_before_their_load());
   for (File& file : files_) {
     if (file.set_aside) continue;
     int stand_in = ::memfd_create("pageferry-variables", MFD_CLOEXEC);

@@ -15,8 +15,8 @@ class FirmwareVariables {
  public:
   explicit FirmwareVariables(const Devices& devices) : devices_(devices) {}
 
-  // At a destination that waits.
-  void find();
+  // At a destination that waits. Before QEMU 11, a variable has to be cleared for its load.
+  void find(bool needs_clearing);
   Result<> expect_load();
   // It does nothing unless that has come before. As in QEMU, a write that fails is only logged.
   void store();
@@ -53,7 +53,7 @@ class FirmwareVariables {
   const Devices& devices_;
   std::vector<Object*> flashes_;  // Neither kind can be unplugged.
   std::vector<File> files_;
-  bool has_service_ = false;  // A `uefi-vars` device, with a file or without.
+  bool needs_clearing_ = false;
   std::vector<Object*> due_flashes_;
 };
 
