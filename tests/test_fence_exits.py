@@ -14,7 +14,7 @@ from rig import RigError, wait_until
 from test_fence import on_storage
 from test_fence_changes import assert_boot_is_refused, drive
 from test_fence_waiting_boots import unlocked
-from test_qemu_fence import loaded
+from test_qemu_fence import loaded, move_on
 from test_qemu_fence_boots import create, make_look_in_use
 from test_qemu_fence_stops import assert_is_stale, domain_with_a_directory, stopped
 
@@ -127,9 +127,13 @@ def test_one_that_comes_all_the_same_ends_the_writing(rig, a, qemu, programs):
     wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "paused", "the pause")
 
 
-def test_a_resize_outdates_the_tables_of_a_boot_that_waits(rig, a, b, qemu):
+@pytest.mark.parametrize("has_moved", [False, True], ids=["stopped", "arrived so"])
+def test_a_resize_outdates_the_tables_of_a_boot_that_waits(rig, a, b, qemu, has_moved):
     options = unlocked(create(rig.directory / "disk.qcow2"))
-    vm, waiting = stopped(rig, a, qemu, *options), Counting(rig, b, qemu, *options, "-S")
+    vm = stopped(rig, a, qemu, *options)
+    if has_moved:
+        vm = move_on(rig, a, rig.host("c"), qemu, options)
+    waiting = Counting(rig, b, qemu, *options, "-S")
     vm.monitor.execute("block_resize", {"device": "virtio0", "size": 2 << 30})
     assert_is_stale(waiting)
     vm.monitor.execute("cont")
@@ -149,6 +153,7 @@ def test_one_that_has_locked_them_needs_no_directory_for_that(rig, a, directory,
     switch = on_storage(rig, directory, a, trouble)
     vm = stopped(rig, a, QEMU, *drive(image))
     switch.touch()
+    assert vm.human("savevm s") == ""
     shut_down(vm)
     assert b"in-use" not in subprocess.check_output(["qemu-img", "info", image])
 

@@ -210,14 +210,14 @@ Result<> Fence::check_not_stale() {
 }
 
 // Where QEMU's locks have kept others off, a directory that fails must not cost the only copy.
-Result<> Fence::check_may_close() {
+Result<> Fence::check_may_close() { return are_images_guarded() ? Result<>() : check(); }
+
+bool Fence::are_images_guarded() {
   ScopedLock lock(mutex_);
-  auto is_exposed = [this](Place& place) {
-    return place.file.kind() == Kind::kImage &&
-           (place.is_left_unguarded || !place.file.finds_qemus_locks() || !look_at(place));
-  };
-  return state_ == State::kStopped && std::ranges::any_of(places_, is_exposed) ? look_at_all()
-                                                                               : Result<>();
+  return state_ != State::kStopped || std::ranges::none_of(places_, [this](Place& place) {
+           return place.file.kind() == Kind::kImage &&
+                  (place.is_left_unguarded || !place.file.finds_qemus_locks() || !look_at(place));
+         });
 }
 
 Result<> Fence::check() {

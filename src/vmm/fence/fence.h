@@ -75,6 +75,8 @@ class Fence {
   Result<> check_not_stale();
   // Whether a QEMU may write its tables to the images as it exits.
   Result<> check_may_close();
+  // Whether our locks or QEMU's keep other writers off every image. It leaves the directory alone.
+  bool are_images_guarded();
   // Whether this copy could start now.
   Result<> check();
   // The same, and if so, nothing else can start before let_go() or handle_stop(). A copy that the

@@ -139,12 +139,15 @@ Result<> RunFence::check_tables() {
 Result<> RunFence::admit_write(bool writes_raw_disks) {
   if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
-  if (!has_tables_ && !writes_raw_disks) return {};
+  if ((!has_tables_ && !writes_raw_disks) || are_images_guarded()) return {};
   reserve_if(/*is_writing=*/true);
   // Another's lock is no reason: the destination of a block migration gets such commands.
   if (!check_may_close()) return check_not_stale();
   // To a boot that waits with the old tables, this is as good as a run.
-  if (has_run_ && has_tables_ && !gate_.is_saving() && start()) handle_stop();
+  if ((has_run_ || was_resumed_) && has_tables_ && !gate_.is_saving()) {
+    std::ignore = start();
+    handle_stop();
+  }
   return {};
 }
 
@@ -176,6 +179,7 @@ void RunFence::find_disks() {
 Result<> RunFence::take_for_resume() {
   Result<> taken = take();
   has_refused_resume_ = !taken;
+  if (taken) was_resumed_ = true;
   return taken;
 }
 

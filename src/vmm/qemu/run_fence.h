@@ -84,6 +84,7 @@ class RunFence final : public fence::Fence {
   bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
   bool has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
+  std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
   // As last seen.
   std::atomic<bool> has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
 };
