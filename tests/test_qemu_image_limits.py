@@ -122,6 +122,14 @@ def test_a_guest_is_not_stopped_until_a_base_has_been_read_after_a_commit(rig, a
     assert leaving.status() == "running" and "STOP" not in str(leaving.monitor._events)
 
 
+def test_nor_onto_a_middle_image_that_hides_the_end_of_its_base(rig, a, b):
+    base, middle, other = large_base(rig), rig.directory / "middle", rig.directory / "other"
+    for file, size in (middle, "2G"), (other, "1G"):
+        run("qemu-img", "create", "-fqcow2", "-Fqcow2", "-b", base, file, size)
+    leaving, _ = pair(rig, a, b, QEMU, drive(top := overlay(rig, middle)), on_base(top, other))
+    assert_stays(a, b, leaving, NO_COPY)
+
+
 def test_nor_onto_another_build_of_a_compressed_base(rig, a, b):
     master, base, other = large_base(rig), rig.directory / "one", rig.directory / "other"
     run(*REMAKES["compressed"], master, base)

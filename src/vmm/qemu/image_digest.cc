@@ -174,7 +174,10 @@ uint64_t digest_of_samples(const Fd& file, uint64_t bytes) {
 uint64_t digest_of_data(const Fd& file, ImageKind kind,
                         const std::function<bool(uint64_t bytes)>& goes_on) {
   static constexpr std::array<unsigned char, kSectorBytes> kZeros{};
-  uint64_t digest = 1;
+  Qcow2 image(file, kind.has_base);
+  if (!kind.is_qcow2 || !image.read_header()) kind = {};
+  // An image hides what its base has beyond its end.
+  uint64_t digest = 1 + (kind.has_base ? image.disk_bytes() : 0);
   auto add = [&](uint64_t place, Bytes data) {
     for (uint64_t at = 0; at < data.size(); at += kSectorBytes) {
       Bytes sector = data.subspan(at, std::min(kSectorBytes, data.size() - at));
@@ -185,14 +188,12 @@ uint64_t digest_of_data(const Fd& file, ImageKind kind,
     }
     return !data.empty() && goes_on(data.size());
   };
-  Qcow2 image(file, kind.has_base);
   auto add_cluster = [&](uint64_t place, uint64_t entry) {
     return add(place, image.read_cluster(entry));
   };
-  const bool is_read = kind.is_qcow2 && image.read_header() ? image.for_each_cluster(add_cluster)
-                                                            : for_each_piece(file, add);
-  // An image hides what its base has beyond its end.
-  return is_read ? digest + (kind.has_base ? image.disk_bytes() : 0) : 0;
+  const bool is_read =
+      kind.is_qcow2 ? image.for_each_cluster(add_cluster) : for_each_piece(file, add);
+  return is_read ? digest : 0;
 }
 
 }  // namespace pageferry::qemu
