@@ -88,7 +88,9 @@ def test_a_snapshot_with_memory_can_be_restored_though_the_domain_has_run_on(rig
     vm = Suspended(rig)
     vm.here.virsh("resume", "db1")
     file, disk = vm.cloud.storage / "memory", "vda,snapshot=no"
-    vm.here.virsh("snapshot-create-as", "db1", "--no-metadata", "--memspec", file, "--diskspec", disk)
+    vm.here.virsh(
+        "snapshot-create-as", "db1", "--no-metadata", "--memspec", file, "--diskspec", disk
+    )
     vm.here.virsh("destroy", "db1")
     vm.there.virsh("restore", file)
     assert vm.there.virsh("domstate", "db1") == "running"

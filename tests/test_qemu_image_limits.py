@@ -97,7 +97,9 @@ def on_own_bases(rig, a, b):
 
 
 def reads_a_base(vm):
-    return "pf-base" in subprocess.check_output(["ps", "-Lo", "comm", f"{vm.process.pid}"], text=True)
+    return "pf-base" in subprocess.check_output(
+        ["ps", "-Lo", "comm", f"{vm.process.pid}"], text=True
+    )
 
 
 def test_bases_that_are_touched_in_precopy_hold_no_move_up(rig, a, b):

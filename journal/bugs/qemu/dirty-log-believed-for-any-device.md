@@ -34,6 +34,9 @@ QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, wo
 
 The new users of such a pointer are Hyper-V's balloon, Xen's emulation, `vmclock` and IGVM, none of which is listed. A vendor's build with patches of its own goes by its version, and was not read.
 
+**A second reading** repeated the search for those calls in all six versions, and found no device on the list that the table lacks. Hyper-V's debugging calls write through a pointer too, and mark it as they return. So both lists stand.
+To drop the four versions that CI does not run would make their domains need `--postcopy`, which risks more than a log on which QEMU's own migration relies too.
+
 **Tests.** `test_memory_is_compared_for_a_device_that_is_not_known`, `test_the_log_is_given_up_for_such_a_device_that_comes_and_goes` and `test_a_domain_with_a_device_that_is_not_known_needs_postcopy` fail on the old code.
 `test_the_usual_devices_keep_the_log` shows that the list is wide enough, but leaves those devices idle. Under load, with `--verify`, the tests drive only virtio's disk and network.
 
