@@ -1147,6 +1147,7 @@ class Judge:
                 if new["outcome"] != old["outcome"]
                 and (old["t"] < new["t0"] or (new in ended and old["t"] < new["t"]))
                 and not self.has_forgotten(m, host, old, new)
+                and not self.gives_way_to_an_attempt(m, host, old, new)
             )
             told = [(s["phase"][6:], s["outcome"][8:], s["reason"]) for s in next(changes, [])]
             self.hold(40, not told, m, f"{host} changed its ending: {told}", bool(ended))
@@ -1159,6 +1160,11 @@ class Judge:
             return
         fallen = [s for s in shown if s["t0"] > heard["t"] and rank(s)[0] < rank(heard)[0]]
         self.hold(42, not fallen, m, f"a late attempt at {m.to} showed {[*map(rank, fallen[:1])]}")
+
+    def gives_way_to_an_attempt(self, m, host, old, new):
+        """A destination's `unknown` is no ending, and the source may begin another attempt."""
+        is_another = new["berth"] != old["berth"] and m.ordered("retry")
+        return host != m.source and old["outcome"] == "OUTCOME_UNKNOWN" and is_another
 
     def has_forgotten(self, m, host, old, new):
         """After a disk that lacks the old ending, a host may say only that it does not know."""
