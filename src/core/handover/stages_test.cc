@@ -42,6 +42,19 @@ TEST(Stages, ASourceThatStaysResumesFirstAndTellsItsVmmAfterTheDisk) {
   EXPECT_TRUE(source.handover.is_cleaned_up());
 }
 
+TEST(Stages, AVmThatIsShutDownAfterAResumeThatNoAgentHeardIsNotLost) {
+  for (ResumeNote note : {ResumeNote::kBegun, ResumeNote::kUnknown}) {
+    SourceSide source(kPaused);
+    source.handover.handle_paused(1, kStart);
+    ASSERT_TRUE(source.handover.cancel(kStart));
+    source.test.ledger.resume_note() = note;
+    source.test.ledger.note_shutdown();
+    source.handover.handle_vmm_gone(kStart);
+    EXPECT_EQ(source.test.ledger.marks().resumption,
+              note == ResumeNote::kBegun ? Resumption::kShutDown : Resumption::kVmmGone);
+  }
+}
+
 TEST(Stages, ADestinationTellsAnEndingOnlyOnceItIsOnTheDisk) {
   DestinationSide destination(kCopying);
   destination.handover.give_up("why", kStart);
