@@ -55,6 +55,17 @@ TEST(Stages, AVmThatIsShutDownAfterAResumeThatNoAgentHeardIsNotLost) {
   }
 }
 
+TEST(Stages, AResumeThatIsSlowToFailIsTriedFor30Seconds) {
+  SourceSide source(kPaused);
+  ASSERT_TRUE(source.handover.cancel(kStart));
+  source.test.ledger.mark_given_back();
+  Instant now = kStart;
+  for (; source.handover.next_task() == Task::kResume; source.handover.handle_time(now += 250ms))
+    source.handover.handle_resumed(fail("another VMM has the lock"), now += 400ms);
+  EXPECT_GT(now - kStart, 30s);
+  EXPECT_LT(now - kStart, 32s);
+}
+
 TEST(Stages, ADestinationTellsAnEndingOnlyOnceItIsOnTheDisk) {
   DestinationSide destination(kCopying);
   destination.handover.give_up("why", kStart);
