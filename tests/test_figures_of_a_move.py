@@ -37,7 +37,8 @@ def test_a_move_counts_once_though_an_attempt_was_abandoned(rig, a):
         assert_another_vmm_takes_it(move)
         wait_until(lambda: b.log.read_text().count("migration ended") == 2, "the second record")
         assert counted(b) == {"completed": 1}
-        assert scrape(b, r"^pageferry_migrations_unknown_total\S+ (\d+)$") == ["1"]
+        unknown = scrape(b, r'^pageferry_migrations_unknown_total\{role="(\w+)"} (\d+)$')
+        assert dict(unknown) == {"source": "0", "destination": "1"}
 
 
 def test_a_move_counts_though_its_source_has_lost_the_ledger(rig, b):

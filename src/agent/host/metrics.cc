@@ -85,10 +85,11 @@ Metrics::Metrics()
   for (const char* role : {"source", "destination"}) {
     transferred_.Add({{"role", role}});
     saved_.Add({{"role", role}});
+    unknown_.Add({{"role", role}});
     reconnects_.Add({{"role", role}});
     for (int cause = 0; cause <= v1::SlowFault::Cause_MAX; ++cause)
       slow_faults_.Add({{"role", role}, {"cause", word_of(v1::SlowFault::Cause_Name(cause))}});
-    for (const char* result : {"completed", "cancelled", "failed", "lost", "unknown"}) {
+    for (const char* result : {"completed", "cancelled", "failed", "lost"}) {
       endings_.Add({{"role", role}, {"result", result}});
     }
   }
