@@ -13,7 +13,7 @@ def history(folder, *words):
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if "cannot give enough pages" in done.stdout:
         pytest.skip("this machine has too few huge pages")
-    assert done.returncode == 0, done.stdout
+    assert done.returncode == 0 and "second boots refused" in done.stdout, done.stdout
 
 
 def test_second_boots_storage_that_fails_and_power_offs_break_no_promise(tmp_path):

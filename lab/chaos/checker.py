@@ -418,7 +418,8 @@ def hosts_tell_the_truth(story):
         unaware = side == "source" and "moved" not in story.endings(side)
         expected = {"lost", "unknown"} if abandoned and unaware and not story.keepers else allowed
         # Or it repeats the word of a destination that was abandoned first, which is judged in turn.
-        if unaware and not story.keepers and story.outcomes("destination") == {"unknown"}:
+        was_told = story.calls("abandon", "destination") and story.outcomes("destination")
+        if unaware and not story.keepers and was_told == {"unknown"}:
             expected = expected | {"unknown"}
         # A host that was left with only its disk cannot know, and may claim nothing.
         open_ended = [status for status in story.statuses(side) if not status["outcome"]]

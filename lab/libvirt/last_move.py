@@ -20,7 +20,9 @@ def _start_a_second_copy(domain: LoadedDomain, host: LibvirtHost) -> None:
     try:
         host.virsh("create", domain.xml())
     except VirshError as refusal:
-        print(f"     a second start: {str(refusal).strip().splitlines()[-1]}")
+        # A libvirtd that was killed in a move may still list the domain.
+        if "would run twice" not in str(refusal) and "already exists" not in str(refusal):
+            raise
     else:
         raise RigError(f"{host.name} has started a second copy of the domain")
 

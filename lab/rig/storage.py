@@ -13,7 +13,7 @@ from pathlib import Path
 from .built import copy_built
 
 # After each of these the fence has to hold. It need not on storage without locks.
-ERRORS = ("failing", "full")
+ERRORS = ("failing", "full", "read-only")
 TROUBLES = (*ERRORS, "hanging", "frozen", "slow to flush")
 SHIM = Path(__file__).with_name("troubled_storage.c")
 

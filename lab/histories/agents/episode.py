@@ -183,6 +183,8 @@ class Vm:
             if refusal and "--not-running-elsewhere" in refusal["reason"]:
                 self.world.note("word_needed", move=move.number, host=host.name, g=self.guest.pid)
                 host.ask("abandon", self.name, "--not-running-elsewhere")
+            elif refusal and host is move.source and move.keeps_the_only_copy():
+                move.ask(host, "abandon", move.id, "--yes")
             return not refusal
 
         move.expect("boots_afresh", boot, 0.2)

@@ -474,6 +474,11 @@ class Move:
                 for guest in self.waiting:
                     guest.end("fault")
 
+    def keeps_the_only_copy(self):
+        """The source does, though the destination was abandoned, and boots none until it is too."""
+        status = self.ask(self.source, "status", self.id)[1]
+        return self.is_abandoned and "only copy" in status.get("waiting_for", "")
+
     def may_be_booted_afresh(self):
         """A host has called the VM lost or given it up, and no VMM is left that has had it."""
         self.is_given_up = True
