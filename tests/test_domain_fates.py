@@ -10,7 +10,7 @@ from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.process import Process
 from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, held_at_the_offer
-from test_libvirt_attempts import COMPLETED, SETTINGS, counted, join_a_fleet, listed
+from test_libvirt_attempts import BY_QEMU, COMPLETED, SETTINGS, counted, join_a_fleet, listed
 from test_libvirt_handover import let_it_claim, runs_on, until_told
 from test_libvirt_last_steps import LAST, await_virsh
 from test_libvirt_second_attempt import kill
@@ -66,7 +66,7 @@ def test_qemu_has_moved_a_domain_only_if_its_destination_has_confirmed_that(requ
     alpha.kill_qemu("db1")
     beta.virsh("destroy", "db1")
     assert beta.agent.cli("status", "--watch", "db1").returncode == 15
-    assert counted(beta, COMPLETED) == 0
+    assert counted(beta, COMPLETED) == 0 and counted(beta, BY_QEMU) == 1
 
 
 @pytest.mark.parametrize("name, is_ordered", [("db1", False), ("db+1", True)])

@@ -11,6 +11,7 @@ Found by an independent tester, in 17 of 436 sums of recorded histories.
 **Fix.** `History` tells the metrics of a record's first ending, and apart from that of its first `unknown`. The five places that counted are gone.
 
 **The first fix was wrong.** It counted only the first outcome, so a move that completed stayed counted as `unknown`, and its test demanded that. It was meant to keep the released series. The tester's own case still failed, and now passes.
+Two readers found slips in the second: the new counter did not begin at 0, and a move by QEMU that was `unknown` no longer raised `PageferryMovedByQemu`. Both are mended.
 
 A move that was `lost` and is then completed by `take-over` stays counted as lost, since that was an ending.
 

@@ -149,12 +149,14 @@ void Metrics::count_link_use(const LinkUse& use) {
 
 void Metrics::count_ending(const v1::Migration& ended) {
   const std::string role = word_of(v1::Role_Name(ended.role()));
+  const bool is_carried = ended.mover() == v1::MOVER_PAGEFERRY;
+  if (!is_carried)
+    not_carried_.Add({{"mover", word_of(v1::Mover_Name(ended.mover()))}}).Increment();
   // The ending may yet become known, and a counter cannot fall.
   if (ended.outcome() == v1::OUTCOME_UNKNOWN) return unknown_.Add({{"role", role}}).Increment();
   endings_.Add({{"role", role}, {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
       .Increment();
-  if (ended.mover() != v1::MOVER_PAGEFERRY)
-    return not_carried_.Add({{"mover", word_of(v1::Mover_Name(ended.mover()))}}).Increment();
+  if (!is_carried) return;
   if (ended.cap_overrun()) cap_overruns_.Increment();
   if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED &&
       !ended.blackout_is_unknown() && !ended.blackout_is_at_least()) {
