@@ -1,6 +1,6 @@
 # A guest was moved onto a base that differs between the samples
 
-**Fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when the destination has done so. One whose source is still reading at its end fails before the guest stops, and can be repeated.
+**Partly fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when the destination has done so. One whose source is still reading at its end fails before the guest stops, and can be repeated.
 
 Known from [the design of the comparison](../../decisions/comparing-disks.md). A test then changed one byte of a host's own base, raw or qcow2, and the dry run said that the VM fits.
 
@@ -17,5 +17,7 @@ A source begins as it starts. A destination describes its machine only once it h
 A source also used to save a state that said "still reading", which no `retry` could have loaded.
 
 **Not chosen.** To keep the hash in an attribute of the base, for the next QEMU. Any tenant's QEMU could then falsify it for all. To have the source wait before it calls would run into `migration.peer_timeout`.
+
+**What is left.** By reading, a destination that waits in `describe` takes no other callback meanwhile. A source that is slower than its destination shows a difference only at the load, after a short pause.
 
 **Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the two after it, and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
