@@ -115,6 +115,27 @@ def test_a_refusal_stands_though_news_of_an_earlier_move_follows_it(a, b):
     assert source.progress == (2, REFUSED, why) and len(a.migrations()) == 1
 
 
+@pytest.mark.heavy
+def test_an_order_just_after_a_restart_is_not_refused_for_a_move_that_has_ended(a, b):
+    source = attached(a, "db", 7)
+    for request in range(1, 5):
+        attached(b, "db", 7, incoming=True)
+        assert a.stop() == 0
+        a.start()
+        assert source.attach(a)
+
+        def is_answered():
+            source.steer(0, request, b.name)
+            return source.progress and source.progress[0] == request
+
+        wait_until(is_answered, "an answer", every=0.02)
+        assert source.progress[1] != REFUSED, source.progress
+        steer_until(OFFERED, source, request=request, to=b.name)
+        steer_until(STAYED, source, WANT_VM, request=request, to=b.name)
+        b.wait(a.wait("db").id)
+        wait_until(lambda: a.vms()["db"].state == "running", "the move to let go")
+
+
 def test_an_operators_cap_on_a_managed_move_outlives_the_agent(a, b):
     source = attached(a, "db", 7)
     attached(b, "db", 7, incoming=True)

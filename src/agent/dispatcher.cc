@@ -12,6 +12,13 @@
 #include "daemon/log.h"
 
 namespace pageferry {
+namespace {
+
+bool is_called_off(const vmm::Steer& orders) {
+  return orders.has(PAGEFERRY_WANT_VM | PAGEFERRY_WANT_VM_UNLESS_WHOLE);
+}
+
+}  // namespace
 
 using enum Error::Kind;
 
@@ -64,10 +71,17 @@ Result<v1::Prediction> Dispatcher::dry_run(const v1::DryRunRequest& request,
 
 // A VMM is known by its connection, so it reaches no migration but its own.
 void Dispatcher::steer(const Vm& vm, const vmm::Steer& orders) {
-  for (const auto& migration : roster_.under_way()) {
+  const Migrations running = roster_.under_way();
+  for (const auto& migration : running) {
     if (migration->answers_to(vm, orders.request)) return migration->steer(orders);
   }
   if (vm->tell_again(orders.request) || orders.request == 0) return;
+  // A restarted agent picks the VM's last move up, only to let go again. The order is repeated.
+  auto latest =
+      std::ranges::find(running.rbegin(), running.rend(), vm->name(), &Migration::vm_name);
+  if (latest != running.rend() && (*latest)->is_done_with(vm) && !is_called_off(orders) &&
+      !host_.vms.find_running(vm->name()))
+    return;
   log::info("order", {{"vm", vm->name()}, {"pid", vm->pid()}, {"to", orders.destination}});
   if (Result<> begun = begin_for_manager(vm, orders); !begun) {
     if (host_.is_stopping) return;  // The order is repeated, and the next agent may obey it.
@@ -77,8 +91,7 @@ void Dispatcher::steer(const Vm& vm, const vmm::Steer& orders) {
 }
 
 Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
-  if (orders.has(PAGEFERRY_WANT_VM | PAGEFERRY_WANT_VM_UNLESS_WHOLE))
-    return fail("it was cancelled");
+  if (is_called_off(orders)) return fail("it was cancelled");
   if (orders.has(PAGEFERRY_REQUIRE_TLS) && !host_.tls) return fail("the agent runs without TLS");
   PF_TRY(roster_.check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(roster_.under_way().size()));
