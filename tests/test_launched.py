@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from fake_vmm import BEGIN, END, FakeVmm, memfd
+from fake_vmm import BEGIN, END, FakeVmm
 from hostile import NEVER_LAUNCHES
 from relay import Relay, final_memory
 from rig import procfs, wait_until
@@ -130,21 +130,23 @@ def test_a_cancel_before_its_huge_pages_are_allocated_frees_a_named_files_reserv
     assert (shutil.disk_usage(pages).used, path.stat().st_size) == (0, 16 * MiB)
 
 
+@pytest.mark.heavy
 def test_a_vmm_that_is_not_needed_takes_no_memory_from_another_that_has_its_file(rig, a):
-    b, vm = rig.host("b", NEVER_LAUNCHES), rig.vm(SMALL)
+    need_hugetlb(vm := rig.vm(spec("16MiB", "2MiB")))
+    b = rig.host("b", NEVER_LAUNCHES)
     vm.boot(a)
     id = a.migrate(vm.name, b).id
     wait_until(lambda: list(b.directory.rglob("*.pending")), "the launch to be noted")
     a.cancel(id)
     assert b.wait(id).outcome == "cancelled"
-    with memfd(content := b"x" * (16 * MiB)) as file:
-        other = FakeVmm(content, "other", file=file)
-        stray = FakeVmm(content, vm.name, incoming=True, file=file)
-        stray.source = a.name
-        assert other.attach(b) and stray.attach(b)
+    with open(own_tmpfs(rig, 16 * MiB, "hugetlbfs") / vm.name, "w+b") as file:
+        file.truncate(16 * MiB)
+        stray = FakeVmm(bytes(16 * MiB), vm.name, incoming=True, file=file)
+        stray.source, stray.mapping[:6] = a.name, b"theirs"
+        assert stray.attach(b)
         wait_until(lambda: END in stray.commands, "the VMM to be discarded")
         assert b.stop() == 0
-        assert os.pread(file.fileno(), len(content), 0).count(b"x") == len(content)
+        assert os.pread(file.fileno(), 6, 0) == b"theirs"
 
 
 def begin_twice(launcher, vm, a, why):

@@ -114,10 +114,6 @@ void GuestMemory::note_reserve(size_t region, std::vector<Puncher::Hole>& holes)
     holes.push_back({.file = file, .bytes = ours, .truncates = true});
 }
 
-bool GuestMemory::shares_a_file_with(const GuestMemory& other) const {
-  return std::ranges::find_first_of(ids_, other.ids_) != ids_.end();
-}
-
 Result<> GuestMemory::prepare_for_arrival(const Puncher& puncher) const {
   std::vector<Puncher::Hole> holes;
   for (size_t region = 0; region < files_.size(); ++region) {
@@ -238,6 +234,16 @@ void GuestMemory::discard(const std::atomic<bool>& gives_up) const {
   }
   // Only the VMM can make this fail, by sealing its file, and the memory then goes when it exits.
   Puncher::give_back(holes, gives_up);
+}
+
+void GuestMemory::free_reserves() const {
+  std::vector<Puncher::Hole> holes;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    struct stat status{};
+    if (::fstat(files_[region].fd.get(), &status) == 0 && status.st_blocks == 0)
+      note_reserve(region, holes);
+  }
+  std::ignore = Puncher().punch(holes);
 }
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }

@@ -37,7 +37,6 @@ class GuestMemory {
   }
 
   bool has_small_pages(size_t region) const { return shapes()[region].page_bytes == kBlockBytes; }
-  bool shares_a_file_with(const GuestMemory& other) const;
 
   // It is writable at first, and never again after this.
   void forbid_writes() const;
@@ -84,6 +83,8 @@ class GuestMemory {
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard(const std::atomic<bool>& gives_up) const;
+  // Frees only the huge pages that are reserved for files which hold nothing.
+  void free_reserves() const;
 
   // False once a touch has found no memory behind it, as when the VMM has shrunk its file, or a
   // poisoned page. From then on its region reads as zeros and loses writes, so ask after copying
@@ -96,8 +97,8 @@ class GuestMemory {
  private:
   GuestMemory() = default;
 
-  // Adds the extent to `holes` unless it is one already.
   void note_reserve(size_t region, std::vector<Puncher::Hole>& holes) const;
+  // Adds the extent to `holes` unless it is one already.
   void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;

@@ -7,9 +7,8 @@ A move that ended after it had claimed a VMM, and before it had allocated all pa
 
 **Cause.** `mmap` reserves the pages for the file. A VMM that no move wanted was only told to end, and a punch frees no page that was reserved and never allocated.
 
-**Fix.** Such a VMM's memory is discarded too. And discarding cuts a named file of huge pages to nothing, and gives it its length back, if the VM has all of it and some is not allocated.
+**Fix.** Discarding a VM's memory cuts a named file of huge pages to nothing, and gives it its length back, if the VM has all of it and some is not allocated. For a VMM that no move wants, that is done only to a file which holds nothing.
 
-**A wrong argument.** This page used to say that the agent cannot know that no other VM has the file. But the library [locks it](../security/an-incoming-vmm-emptied-a-file-in-use.md) for as long as the agent has it open, and an incoming VMM has emptied it already.
-Only two VMMs that are given the very same open file pass that lock, so the agent also leaves a file alone that another attached VMM has.
+**A failed attempt.** The first cure discarded all memory of such a VMM, unless another attached VMM had its file. The library [locks the file](../security/an-incoming-vmm-emptied-a-file-in-use.md), but two VMMs with the very same open file pass that lock. A reader of the change saw that the other may not be attached.
 
 **Tests.** `test_a_cancel_during_the_launch_frees_a_named_files_huge_pages`, and the two after it in [test_launched.py](../../../tests/test_launched.py).

@@ -155,8 +155,7 @@ bool Launches::is_stray(const VmmSession& vmm) {
 void Launches::discard(const Vm& vm) {
   log::info("launched VMM no longer needed", {{"vm", vm->name()}, {"pid", vm->pid()}});
   vm->end(PAGEFERRY_DISCARDED);
-  if (vms_.has_its_files_alone(vm))
-    freeing_.spawn([vm] { vm->memory().discard(/*gives_up=*/true); });
+  freeing_.spawn([vm] { vm->memory().free_reserves(); });
 }
 
 void Launches::discard_strays() {

@@ -53,8 +53,6 @@ class VmRegistry {
 
   // Takes a VMM that waits, so that it can be discarded. Returns false if it no longer waits.
   bool claim_for_nothing(const Vm& vm);
-  // Whether no other VMM here has memory in any of its files.
-  bool has_its_files_alone(const Vm& vm);
   std::vector<Vm> all_waiting() const;
 
   // These answer as the first two would, and claim nothing. `ticket` is what the VMM has presented.
