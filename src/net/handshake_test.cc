@@ -11,7 +11,7 @@ class Handshake : public testing::Test {
   // Runs both ends until each has failed. Like an agent, the client speaks as soon as it may.
   void run_to_failure(const std::string& name = "server") {
     Connection connection(client_tls_ ? &*client_tls_ : nullptr,
-                          server_tls_ ? &*server_tls_ : nullptr, name);
+                          server_tls_ ? &*server_tls_ : nullptr, name, server_knows_);
     auto step_client = [](Stream& client) -> Result<> {
       std::string ignored;
       if (!PF_TRY(client.handshake())) return {};
@@ -39,6 +39,7 @@ class Handshake : public testing::Test {
   Authority ca_;
   std::optional<TlsContext> client_tls_ = ca_.host("client");
   std::optional<TlsContext> server_tls_ = ca_.host("server", {"127.0.0.1", "server.example"});
+  Acquaintance server_knows_;
   Result<> client_;
   Result<bool> server_ = false;
 };
@@ -115,6 +116,21 @@ TEST_F(Handshake, ExpiredClient) {
   run_to_failure();
   EXPECT_THAT(client_, FailsWith(kInvalid, "renew"));
   EXPECT_THAT(server_, FailsWith(kInvalid, "expired"));
+}
+
+TEST_F(Handshake, AnAcquaintanceIsForgivenItsDatesButNotARevocation) {
+  must(make_host_certificate(ca_.dir, "old", {}, std::chrono::days(-1)));
+  present(*client_tls_, ca_, "old");
+  server_knows_ = [](const ChainDigest&) { return true; };
+  Connection connection(&*client_tls_, &*server_tls_, "server", server_knows_);
+  connection.shake_hands();
+  EXPECT_TRUE(connection.server->peer_chain()->is_out_of_date);
+
+  must(revoke_certificate(ca_.dir, "old"));
+  server_tls_ = must(TlsContext::load(ca_.dir / "ca.crt", ca_.dir / "server.crt",
+                                      ca_.dir / "server.key", ca_.dir / "ca.crl"));
+  run_to_failure();
+  EXPECT_THAT(server_, FailsWith(kInvalid, "revoked"));
 }
 
 TEST_F(Handshake, ARefusedClientIsNotResetBeforeItHasReadWhy) {
