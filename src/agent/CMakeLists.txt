@@ -55,6 +55,7 @@ pageferry_library(agent
     dry_run/inquiry.cc
     dry_run/sampler.cc
     api/api_server.cc
+    libvirt/accounts.cc
     libvirt/attempts.cc
     libvirt/domains.cc
     libvirt/facts_listener.cc
