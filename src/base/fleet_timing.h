@@ -19,7 +19,8 @@ inline constexpr Duration kPlannerLease = 4s;
 // up.
 inline constexpr Duration kTicketLife = 5s;
 inline constexpr const char* kTicketKey = "pageferry-ticket-bin";
-// An agent tells each new planner how this many of its latest moves ended.
+// An agent tells each new planner how this many of its latest moves ended, and of some older
+// losses.
 inline constexpr size_t kRetoldEndings = 64;
 
 }  // namespace pageferry

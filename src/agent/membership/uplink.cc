@@ -241,10 +241,13 @@ void Uplink::add_migrations(std::vector<v1::Migration> all, v1::Report& report) 
   // The last planner may have died before it heard or stored how these ended.
   size_t to_retell = session_.reports == 0 ? kRetoldEndings : 0;
   size_t arrivals_to_retell = to_retell;
+  size_t older_losses_to_retell = to_retell / 4;
   for (const v1::Migration& m : std::views::reverse(all)) {
     if (m.outcome() == v1::OUTCOME_UNSPECIFIED) continue;
     bool is_judged = m.role() == v1::ROLE_SOURCE || m.outcome() == v1::OUTCOME_LOST;
-    size_t& left = is_judged ? to_retell : arrivals_to_retell;
+    bool is_grave = m.outcome() == v1::OUTCOME_LOST || m.outcome() == v1::OUTCOME_UNKNOWN;
+    size_t& judged = to_retell == 0 && is_grave ? older_losses_to_retell : to_retell;
+    size_t& left = is_judged ? judged : arrivals_to_retell;
     if (left == 0 || (!is_judged && m.outcome() != v1::OUTCOME_COMPLETED)) continue;
     under_way_[m.id()] = m.vm();
     --left;
