@@ -1,5 +1,7 @@
 """`uncordon` ends a drain's watch, though a turn or a grant keeps the host's state as it was."""
 
+import signal
+
 import pytest
 from fleets import ROLLOUT, await_grant, patch, start_fleet
 from rig import wait_until
@@ -35,3 +37,16 @@ def test_it_does_not_wait_for_a_host_that_is_rebooting(rig):
     a.host.kill()
     wait_until(lambda: plane.hosts()["a"]["silent"], "a to be off", every=0.2)
     assert watched_and_uncordoned(rig, plane).wait() == 13
+
+
+def test_it_does_not_take_a_later_drain_for_its_own(rig):
+    plane, a = start_fleet(rig, dict(a=["db"]))
+    log = rig.directory / "drain.log"
+    drain = rig.adopt(Process(plane.cli_command("drain", "a"), log))
+    wait_until(lambda: "a is" in log.read_text(), "the drain to be watched", every=0.1)
+    drain.signal(signal.SIGSTOP)
+    plane.ask("uncordon", "a")
+    a.vmms.end_all()
+    plane.ask("drain", "a")
+    drain.signal(signal.SIGCONT)
+    assert drain.wait() == 13

@@ -75,6 +75,13 @@ OrFailure<v1::HostStatus> watch_drain(const Options& options, FleetClient& clien
     }
     trouble = next ? "" : "Waiting for a planner.\n";
     if (!next) continue;
+    if (host.drain_number() != 0 && next->drain_number() != 0 &&
+        next->drain_number() != host.drain_number()) {
+      return give_up(
+          kNotDrained,
+          "somebody has uncordoned {}, so this drain's end was not seen. Another has begun",
+          host.name());
+    }
     host = *std::move(next);
     if (host.doubt().empty()) {
       answered = now();
