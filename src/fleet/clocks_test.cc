@@ -86,5 +86,14 @@ TEST_F(Clocks, AHostThatSitsOnItsGrantIsNamedAfterAPlannerWasAhead) {
   EXPECT_EQ(cell_->rollout().held_up_size(), 1);
 }
 
+TEST_F(Clocks, AGrantFromACellThatIsAheadBarsNoLaterOne) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  hosts_["a"].report.set_granted(true);
+  hosts_["a"].report.set_grant(uint64_t{1} << 50);
+  elect();
+  reboot("a");
+  EXPECT_TRUE(may_reboot("a"));
+}
+
 }  // namespace
 }  // namespace pageferry::fleet
