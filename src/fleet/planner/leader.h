@@ -53,6 +53,8 @@ class Leader {
 
   // Waits until the host has reported anew, and has had all orders so far, or else is silent.
   Result<> hear_anew(const std::string& host);
+  // Waits until each order for a move that is no longer wanted has been obeyed, or is void.
+  Result<> await_unwanted_orders();
 
   // Succeeds only if the host may reboot now. The request was written after `begun`.
   Result<> grant_reboot(const std::string& host, Instant begun);

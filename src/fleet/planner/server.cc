@@ -121,10 +121,15 @@ class OperatorService final : public v1::Fleet::Service {
     if (is_operator_name(caller_of(*call, tls_))) {
       if (Result<> heard = leader_.hear_anew(host); !heard) return status_of(heard);
     }
-    auto drain = [&](Cell& cell) { return cell.drain(*request); };
+    bool was_open = false;
+    auto drain = [&](Cell& cell) {
+      was_open = !cell.describe(host).cordoned();
+      return cell.drain(*request);
+    };
     if (request->dry_run()) return serve(call, about_host("", host), reply, drain);
-    return serve(call, about_host("drain " + host, host), reply,
-                 once(*call, drain, show_host(host)));
+    Status status =
+        serve(call, about_host("drain " + host, host), reply, once(*call, drain, show_host(host)));
+    return status.ok() && was_open ? await_door(host) : status;
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
@@ -145,24 +150,32 @@ class OperatorService final : public v1::Fleet::Service {
   }
   Status PauseRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     auto pause = [](Cell& cell) { return cell.pause_rollout("an operator paused it"); };
-    return serve(call, about_rollout("pause"), reply, once(*call, pause, show_rollout));
+    return stop_rollout(call, "pause", reply, pause);
   }
   Status ResumeRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
     return serve(call, about_rollout("resume"), reply,
                  once(*call, [](Cell& cell) { return cell.resume_rollout(); }, show_rollout));
   }
   Status AbortRollout(Context* call, const v1::CellRef*, v1::RolloutStatus* reply) override {
-    return serve(call, about_rollout("abort"), reply,
-                 once(*call, [](Cell& cell) { return cell.abort_rollout(); }, show_rollout));
+    return stop_rollout(call, "abort", reply, [](Cell& cell) { return cell.abort_rollout(); });
   }
 
  private:
-  // The order stands whether or not the host has heard of it by the time of the answer. One that
-  // has not takes no VMs after kOpenTime.
+  Status stop_rollout(Context* call, const std::string& words, v1::RolloutStatus* reply,
+                      auto stop) {
+    Status status = serve(call, about_rollout(words), reply, once(*call, stop, show_rollout));
+    return status.ok() ? status_of(leader_.await_unwanted_orders()) : status;
+  }
+
   Status set_door(Context* call, const std::string& words, const std::string& host,
                   v1::HostStatus* reply, auto ask) {
     Status status = serve(call, about_host(words, host), reply, ask);
-    if (!status.ok()) return status;
+    return status.ok() ? await_door(host) : status;
+  }
+
+  // The order stands whether or not the host has heard of it by the time of the answer. One that
+  // has not takes no VMs after kOpenTime.
+  Status await_door(const std::string& host) {
     Instant shut = now() + kOpenTime;
     Result<> heard = leader_.hear_anew(host);
     return now() >= shut ? Status::OK : status_of(heard);
