@@ -27,11 +27,11 @@ def copy_of(machine):
     return machine.host.config["state_dir"] / "fleet.intent"
 
 
-def split_etcd(rig):
+def split_etcd(rig, hosts="a"):
     """One member is restored alone, and the two others come back with their data."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
-    a = Machine(rig, "a", CELL, "a", plane.addresses(CELL), "64MiB")
-    plane.await_hosts(1)
+    a, *_ = [Machine(rig, it, CELL, it, plane.addresses(CELL), "64MiB") for it in hosts]
+    plane.await_hosts(len(hosts))
     (*lost, last), (returning, surviving) = plane.etcd, plane.planners[CELL]
     snapshot = save(rig, last)
     for daemon in plane.daemons():
@@ -45,7 +45,7 @@ def split_etcd(rig):
         settings = settings.replace(f'"{member.address}", ', "")
     surviving.config_file.write_text(settings)
     surviving.start()
-    plane.await_hosts(1)
+    plane.await_hosts(len(hosts))
 
     for member in lost:
         member.start()
@@ -90,8 +90,9 @@ def test_two_planners_do_not_stay_in_office_once_one_sees_both_clusters(rig):
     wait_until(surviving.is_active, "the other to be in office", every=0.2)
 
 
-def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member(rig):
-    plane, _, returning, _, a = split_etcd(rig)
+def attend_a_second_planner(rig, hosts):
+    """It cannot know of the restored member."""
+    plane, _, returning, _, a = split_etcd(rig, hosts)
     settings, restored = returning.config_file.read_text(), f', "{plane.etcd[-1].address}"'
     assert restored in settings
     returning.config_file.write_text(settings.replace(restored, ""))
@@ -104,7 +105,17 @@ def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member
     wait_until(
         lambda: a.host.process.log.read_text().count("attending a planner") > calls, "its call"
     )
+    return plane, returning, a
 
+
+def test_no_host_leaves_for_an_earlier_planner_that_has_no_witnesses(rig):
+    plane, _, a = attend_a_second_planner(rig, "a")
+    plane.ask("cordon", "a")  # By now it has asked the other more than once.
+    assert "two planners" not in a.host.process.log.read_text()
+
+
+def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member(rig):
+    plane, returning, a = attend_a_second_planner(rig, "abc")
     only_the_other = rig.directory / "other.toml"
     planners = plane.operator_file.read_text()
     assert f'"{CELL}={returning.address}", ' in planners

@@ -11,8 +11,9 @@ A planner that starts then is elected by them, beside the one in office, and nei
 One that was in office before stays, and keeps to its own cluster. If both clusters name a planner for 12 s, as after a partition, each planner that sees that leaves.
 So two can still be in office for that long, if the restored member has answered none of the questions until the end of the roll call.
 
-A planner that does not list the restored member, or cannot reach it, was still elected, and the hosts that called it first stayed there. Now each host [keeps asking its other planners](../../../src/agent/membership/rival_watch.h), and leaves for one that was elected earlier. The later one is left without witnesses. Any change that it had made comes along in their copies, and stops the cell.
+A planner that does not list the restored member, or cannot reach it, was still elected, and the hosts that called it first stayed there. Now each host [keeps asking its other planners](../../../src/agent/membership/rival_watch.h), and all gather at the one that has its witnesses, or else at the earlier. Any change that it had made comes along in their copies, and stops the cell.
 Hosts could instead tell a planner of its rival, but one hostile host could then depose it.
+At first the earlier always won. An independent tester read that this drew a sound cell back to a stale planner that returns with the old members.
 
 **What was weighed.** The cluster's id in the intent does not help, since the old cluster has an old intent with its own id. To leave office at any sight of a second cluster would stop a sound cell, and so would the sight of a second lease: the old members return with the one that they had.
 

@@ -69,9 +69,8 @@ Instant Uplink::step() {
     hang_up(heard.error().message);
     return redial_at_;
   }
-  if (auto elder =
-          rivals_->look(planners_, attempts_ % planners_.size(), session_.elected_unix_ms)) {
-    log::warn("two planners are in office, so etcd may be split; leaving the later one");
+  if (auto elder = rivals_->look(planners_, attempts_ % planners_.size(), session_.office)) {
+    log::warn("two planners are in office, so etcd may be split; going to the other");
     call_.reset();
     attempts_ = *elder;
     return now();
@@ -98,7 +97,7 @@ Result<> Uplink::listen() {
       session_.has_no_copy = false;
     }
     if (orders.report_now()) session_.report_due = {};
-    session_.elected_unix_ms = orders.office().since_unix_ms();
+    session_.office = orders.office();
     session_.obeyed = orders.number();
     session_.unanswered = 0;
     session_.heard = now();

@@ -44,7 +44,7 @@ class Uplink {
     std::map<uint64_t, Instant> written;  // When each report was, of those not yet overtaken.
     uint64_t obeyed = 0;
     uint64_t voided = 0;
-    int64_t elected_unix_ms = 0;
+    v1::Office office;
     Instant heard;
     int unanswered = 0;  // Reports since then.
     Instant report_due;
