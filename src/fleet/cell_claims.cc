@@ -378,7 +378,8 @@ void Cell::list_arrivals() {
           to->is_receiving(vm) || to->find(vm) != nullptr)
         move.confirmed = now_;
       // We answer for a domain that we have ordered, and no door stops that.
-      bool is_dormant = now_ > move.confirmed + kLongSilence &&
+      // From the handover on, this wait may be all that tells of a VM that runs nowhere.
+      bool is_dormant = now_ > move.confirmed + kLongSilence && move.phase < v1::PHASE_HANDOVER &&
                         (!move.vm.managed || find_claim(name, vm, move.to) == nullptr);
       to->arrivals.push_back({.vm = move.vm,
                               .from = name,

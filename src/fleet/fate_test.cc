@@ -622,6 +622,13 @@ TEST_F(Fate, ACordonDoesNotWaitForAMoveWhoseSourceIsSilent) {
   EXPECT_TRUE(hosts_["b"].report.closed());
 }
 
+TEST_F(Fate, AHandoverThatItsDestinationHasForgottenKeepsThatFromItsReboot) {
+  begin();
+  migration("a", "db").set_phase(v1::PHASE_HANDOVER);
+  pass(2min);
+  EXPECT_FALSE(may_reboot("b"));
+}
+
 TEST_F(Fate, AMoveThatNeverComesPutsARebootOffForOnlyAMinute) {
   for (bool managed : {false, true}) {
     hosts_.clear();
