@@ -35,17 +35,25 @@ struct Thread {
   bool is_kernels = false;
 };
 
+bool is_of_a_vmm(const std::string& thread) {
+  auto fits = [&](const char* form) { return ::fnmatch(form, thread.c_str(), 0) == 0; };
+  return std::ranges::any_of(kThreadsOfVmms, fits);
+}
+
 Result<Thread> read_thread(const fs::path& folder) {
+  std::string name = PF_TRY(read_proc(folder / "comm"));
+  if (name.ends_with('\n')) name.pop_back();
+  // The rest waits for a lock that a process holds throughout an exec.
+  if (!is_of_a_vmm(name) && !name.starts_with(kKvmThreadOf)) return Thread{name};
   // In proc_pid_stat(5) the name is field 2, and the flags are field 9.
   constexpr int kFieldsBetween = 9 - 2 - 1;
   const std::string line = PF_TRY(read_proc(folder / "stat"));
-  const size_t begin = line.find('(') + 1, end = line.rfind(')');
-  std::istringstream fields(line.substr(end + 1));
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
   std::string skipped;
   for (int i = 0; i < kFieldsBetween; ++i) fields >> skipped;
   uint32_t flags = 0;
   if (!(fields >> flags) || (flags & kIsExiting) != 0) return Thread();
-  return Thread{line.substr(begin, end - begin), (flags & kIsKernels) != 0};
+  return Thread{name, (flags & kIsKernels) != 0};
 }
 
 Result<std::vector<Thread>> threads_of(const fs::path& process) {
@@ -121,8 +129,7 @@ Result<pid_t> ForeignVms::vmm_shown_by(pid_t process) const {
   for (const Thread& thread : PF_TRY(threads_of(proc_ / std::to_string(process)))) {
     if (thread.is_kernels && thread.name.starts_with(kKvmThreadOf))
       return process_of(proc_ / thread.name.substr(kKvmThreadOf.size()));
-    auto fits = [&](const char* form) { return ::fnmatch(form, thread.name.c_str(), 0) == 0; };
-    if (!thread.is_kernels && std::ranges::any_of(kThreadsOfVmms, fits)) return process;
+    if (!thread.is_kernels && is_of_a_vmm(thread.name)) return process;
   }
   return 0;
 }

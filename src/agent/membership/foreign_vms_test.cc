@@ -17,6 +17,7 @@ class Foreigners : public testing::Test {
   void add_thread(int process, int id, const std::string& name, uint32_t flags = 0) {
     for (const std::string& place : {fmt::format("{}/task/{}", process, id), std::to_string(id)}) {
       std::filesystem::create_directories(proc_ / place);
+      std::ofstream(proc_ / place / "comm") << name << '\n';
       std::ofstream(proc_ / place / "stat")
           << fmt::format("{} ({}) S 1 1 1 0 -1 {} 0\n", id, name, flags);
       std::ofstream(proc_ / place / "status") << fmt::format("Name:\tx\nTgid:\t{}\n", process);
@@ -53,7 +54,7 @@ TEST_F(Foreigners, AVmmThatExitsOrHasTheLibraryIsNone) {
 }
 
 TEST_F(Foreigners, WhatCannotBeReadMayBeOne) {
-  std::filesystem::create_directories(proc_ / "10/task/10/stat");
+  std::filesystem::create_directories(proc_ / "10/task/10/comm");
   EXPECT_THAT(names(), ElementsAre("any VM"));
 }
 
