@@ -1,10 +1,11 @@
-"""A drain hears of a loss, however much its host has done since."""
+"""A drain or a rollout hears of a VM that a move by hand has lost."""
 
 import os
 import signal
 
 import pytest
-from fleets import start_fleet
+from fleets import ROLLOUT, start_fleet, status
+from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -30,3 +31,17 @@ def test_later_endings_do_not_hide_a_loss(rig):
     a.restart_agent()
     drain = plane.cli("drain", "a")
     assert drain.returncode == 13 and "db was LOST" in drain.stdout
+
+
+@known_issue("a move between hosts in service has no claim")
+def test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts(rig):
+    plane, a, b, *_ = start_fleet(rig, dict(a=["db"], b=["web"], c=[], d=[], e=[]))
+    plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
+    a.host.migrate("db", b.host, precopy_passes=0, max_rate_gbit=0.001)
+    wait_until(lambda: "db" in b.vmms.needed(), "postcopy")
+    a.host.kill(), b.host.kill()
+    plane.await_hosts(3)
+    for name in "ab":
+        plane.ask("uncordon", name, "--dead")
+    with the_known_issue():
+        assert status(plane)["rollout"]["state"] == "STATE_PAUSED"

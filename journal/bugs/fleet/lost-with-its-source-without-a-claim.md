@@ -1,6 +1,6 @@
 # A VM that went with its source was passed over if its move had no claim
 
-**Fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began.
+**Partly fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began.
 
 Found by an independent tester.
 
@@ -10,4 +10,6 @@ Found by an independent tester.
 
 **Fix.** The destination tells them apart: it still waits for that move. Such an ending now counts. And a move that a destination shows from a silent host gets a claim when that is called dead, or when a rollout would end without it. A kept VM needs no claim.
 
-**Test.** `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
+**What stays.** Another tester found that this needs the destination's word. Such a loss is still passed over if that is unheard just then or has gone down too, or if the source returns with an empty disk. The likely cure, a claim for every move that a planner sees in postcopy, was not tried.
+
+**Tests.** `test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts` is expected to fail. `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
