@@ -25,10 +25,10 @@ constexpr uint32_t kIsExiting = 0x4;
 constexpr uint32_t kIsKernels = 0x200000;
 // Before Linux 6.13, KVM's thread is the kernel's own, and its name ends in the id of its VMM.
 constexpr std::string_view kKvmThreadOf = "kvm-nx-lpage-recovery-";
-// KVM has no thread with `nx_huge_pages=never`, and an emulator needs no KVM.
-constexpr std::array kThreadsOfVmms = {"kvm-nx-lpage-re", "qemu-system-*", "qemu-kvm",
-                                       "CPU */KVM",       "CPU */TCG",     "fc_vcpu *",
-                                       "vcpu[0-9]*",      "crosvm_vcpu*"};
+// KVM has no thread until a vCPU has run, nor with `nx_huge_pages=never`.
+constexpr std::array kThreadsOfVmms = {
+    "kvm-nx-lpage-re", "qemu-system-*", "qemu-kvm",   "kvm",         "CPU */KVM",
+    "CPU */TCG",       "fc_vcpu *",     "vcpu[0-9]*", "crosvm_vcpu*"};
 
 struct Thread {
   std::string name;  // Empty if it has gone, or is going.

@@ -53,6 +53,11 @@ TEST_F(Foreigners, AVmmThatExitsOrHasTheLibraryIsNone) {
   EXPECT_THAT(names(), IsEmpty());
 }
 
+TEST_F(Foreigners, DebiansKvmIsOneBeforeItHasRun) {
+  add_thread(10, 10, "kvm");
+  EXPECT_THAT(names(), ElementsAre("process 10"));
+}
+
 TEST_F(Foreigners, WhatCannotBeReadMayBeOne) {
   std::filesystem::create_directories(proc_ / "10/task/10/comm");
   EXPECT_THAT(names(), ElementsAre("any VM"));
