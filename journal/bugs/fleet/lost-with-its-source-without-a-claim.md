@@ -1,6 +1,6 @@
 # A VM that went with its source was passed over if its move had no claim
 
-**Partly fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began.
+**Partly fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began. A rollout pauses once if an agent with a move by hand is merely down as it ends.
 
 Found by an independent tester.
 

@@ -13,7 +13,7 @@ So two can still be in office for that long, if the restored member has answered
 
 A planner that does not list the restored member, or cannot reach it, was still elected, and the hosts that called it first stayed there. Now each host [keeps asking its other planners](../../../src/agent/membership/rival_watch.h), and all gather at the one that has its witnesses, or else at the earlier. Any change that it had made comes along in their copies, and stops the cell.
 Hosts could instead tell a planner of its rival, but one hostile host could then depose it.
-At first the earlier always won. An independent tester read that this drew a sound cell back to a stale planner that returns with the old members.
+At first the earlier always won. An independent tester read that this drew a sound cell back to a stale planner that returns with the old members. That tester also showed that each question needs a thread, so an agent that can start none stops reporting meanwhile. That is not mended.
 
 **What was weighed.** The cluster's id in the intent does not help, since the old cluster has an old intent with its own id. To leave office at any sight of a second cluster would stop a sound cell, and so would the sight of a second lease: the old members return with the one that they had.
 

@@ -1,6 +1,6 @@
 # A planner that reached etcd and no host kept its cell stopped
 
-**Fixed.** Cost: a standby reads the intent every 3 s while a host keeps calling it.
+**Fixed.** Cost: a standby reads the intent every 3 s while a host keeps calling it. Another tester showed that it also takes over for three witnesses when five other hosts reach only the first planner, and those then take no VMs.
 
 Found by an independent tester.
 

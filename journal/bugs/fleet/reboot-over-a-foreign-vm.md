@@ -12,6 +12,6 @@ Found by reading. Shown with a plain QEMU, and with a script that only opens `/d
 
 **Wrong guess.** At first the search came after the report had been dated. On a machine with thousands of threads each report was then late, a quick reboot passed for a crash, and `test_it_does_not_succeed_when_a_rollout_empties_the_host` failed.
 
-**What it cannot see.** Processes behind `hidepid` or outside the agent's container, an unknown VMM that uses no KVM or runs under `nx_huge_pages=never`, and a VM that starts after the grant.
+**What it cannot see.** Processes behind `hidepid` or outside the agent's container, an unknown VMM that uses no KVM, has yet to run a vCPU or runs under `nx_huge_pages=never`, and a VM that starts after the grant.
 
 **Tests.** [test_foreign_vms.py](../../../tests/test_foreign_vms.py) and `Foreigners.*`.
