@@ -95,3 +95,26 @@ def test_a_postcopy_ends_though_its_agent_restarts_with_a_certificate_that_is_ou
     wait_until(lambda: a.vms() or not leaving.process.alive, "the VMM to attach")
     with the_known_issue():
         assert has_started
+
+
+@pytest.mark.heavy
+@known_issue("the peer has never seen that certificate in date")
+def test_a_lane_connects_again_after_a_renewal_and_a_step_of_the_clock(rig, a):
+    (b := host_with_a_clock(rig, "b")).start()
+    vm, link = rig.vm(SMALL), rig.link(b)
+    _, arriving = vm.boot(a), vm.expect(b)
+    arriving.hold("resume")
+    a.migrate(vm.name, link, precopy_passes=0, max_rate_gbit=0.001)
+    arriving.wait("held")
+    b.step_clock(NOT_YET_VALID)
+    a.config["tls.certificate"].unlink(), a.config["tls.key"].unlink()
+    rig.certificate("a")
+    assert reload(a)["event"] == TAKEN
+    link.fault("reset")
+
+    def is_refused():
+        return "not yet valid" in b.log.read_text()
+
+    wait_until(lambda: is_refused() or a.status(vm.name).reconnects > 0, "a lane to call")
+    with the_known_issue():
+        assert not is_refused()

@@ -16,6 +16,9 @@ Signatures, names and revocations are checked as before. So nobody can do more t
 | Resume the TLS session | It skips the check of revocations, and the last release gives no tickets |
 
 **What is left.** A restarted agent knows no chain, and one whose own certificate is out of date does not start. The last release's agent checks dates as before.
-The debrief needs a certificate that is in date, and so does a source that was cut off just as the destination ended, and has to ask how. Renewing the certificate, or mending the clock, lets each go on.
+The debrief needs a certificate that is in date, and so does a source that was cut off just as the destination ended, and has to ask how.
+An independent tester showed that with a destination whose VMM dies in the cut, after the handover: the VM stays paused at the source. That has no test.
+The tester also renewed a certificate in mid-move, and then stepped the peer's clock. The peer has never seen that one in date, and to take it would widen who is trusted.
+Renewing the certificate, or mending the clock, lets each go on.
 
 **Tests.** [test_certificate_dates.py](../../../tests/test_certificate_dates.py).
