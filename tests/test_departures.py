@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word
 from known import known_issue, the_known_issue
+from relay import Relay, nothing
 from released import BOTH_WAYS, ROOT, install, taken_from
 from rig import RigError, wait_until
 from staging import SMALL, Staged
@@ -16,6 +17,7 @@ from support import assert_runs_on, spec
 from test_boot_guard import await_no_notice
 from test_fence import end, moved, why_no_fence
 from test_last_word import stall
+from wire import Stage
 
 pytestmark = pytest.mark.heavy
 
@@ -300,3 +302,44 @@ def test_a_boot_that_lacks_the_fence_is_not_left_to_it(rig, monkeypatch):
     monkeypatch.setenv("PAGEFERRY_FENCE", str(fence / "not mounted"))
     b.kill()
     assert_no_boot(rig, trip, a, "has not ruled that out")
+
+
+def test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move(rig, monkeypatch):
+    share_a_fence(rig, monkeypatch)
+    trip = Trip(rig, a := rig.host("a"), b := rig.host("b"))
+    there = trip.vm.expect(c := rig.host("c"))
+    a.kill()
+    with contextlib.closing(Relay(b, c)) as relay:
+        relay.let_hear(source=Stage.COPYING)
+        move = b.migrate(trip.vm.name, relay, 1).id
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the load")
+        assert_no_boot(rig, trip, a, "no agent is here")
+        relay.release()
+        assert c.wait(move).outcome == "completed"
+    assert_runs_on(there)
+
+
+def test_a_vmm_at_a_former_socket_is_not_denied(rig, a, b):
+    trip = Trip(rig, a, b)
+    b.stop()
+    b.config["local.vmm_socket"] = b.directory / "new.sock"
+    b.start()
+    assert_no_boot(rig, trip, a, "has not ruled that out")
+
+
+def test_a_vm_that_its_source_could_not_resume_may_have_been_taken_over(rig):
+    rig.config |= {"migration.peer_timeout": "3s"}
+    a, b = rig.host("a"), rig.host("b")
+    with Staged(rig, a, b) as move:
+        move.leaving.ask("on", point="resume", action="fail")
+        move.reach("loaded").relay.hold(nothing)
+        b.wait(move.id, lambda now: now.remaining_bytes == 0)
+        move.cut_off()
+        a.cli("cancel", move.id)
+        a.wait(move.id, lambda now: now.still_paused)
+        lose_power(a), end(move.leaving), a.kill_keepers()
+        take_over = "take-over", move.id, "--source-is-powered-off"
+        wait_until(lambda: b.cli(*take_over).returncode == 0, "the take-over", every=0.2)
+        assert b.wait(move.id).outcome == "completed"
+        move.go_on(), a.start()
+        assert_no_boot(rig, move, a, "not-running-elsewhere")

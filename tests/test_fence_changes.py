@@ -2,6 +2,8 @@
 
 import errno
 import os
+import shutil
+import signal
 import subprocess
 
 import pytest
@@ -11,6 +13,9 @@ from counting import Counting
 from qemu.versions import QEMU
 from released import taken_from
 from rig import RigError, wait_until
+from shims import preloading
+from staging import SMALL
+from support import is_stopped
 from test_fence import ATTRIBUTE, end, on_storage, why_no_fence
 from test_fence_gaps import leave_to_the_keeper
 from test_fence_waiting_boots import unlocked
@@ -205,3 +210,58 @@ def test_a_guest_is_stopped_after_a_boot_on_its_unlocked_base(rig, a, b, image):
     Counting(rig, b, QEMU, *unlocked(image)).await_counting()
     wait_until(lambda: vm.status() == "paused", "the first guest to be stopped")
     assert_is_stale(vm)
+
+
+def test_a_vm_moves_back_to_the_base_that_it_was_installed_on(rig, a, b):
+    """The other host has a copy of that, without its mark."""
+    base, top = create(rig.directory / "base.a"), rig.directory / "top"
+    shutil.copyfile(base, rig.directory / "base.b")
+    boot_and_shut_down(rig, QEMU, ["-drive", f"file={base},if=virtio"])
+    subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fqcow2", "-b", base, top], check=True)
+
+    def on(host):
+        below = f"backing.file.filename={rig.directory}/base.{host.name}"
+        return ["-drive", f"file={top},if=virtio,{below}"]
+
+    Counting(rig, a, QEMU, *on(a)).await_counting()
+    move_on(rig, a, b, QEMU, on(b))
+    move_on(rig, b, a, QEMU, on(a)).await_counting()
+
+
+def test_a_backup_that_was_tried_out_can_be_plugged_in(rig, a):
+    data, backup = rig.directory / "data", rig.directory / "backup"
+    data.write_bytes(bytes(1 << 20))
+    (vm := Counting(rig, a, QEMU, "-device", "qemu-xhci")).await_counting()
+    ask = vm.monitor.execute
+
+    def plug(name):
+        file = {"driver": "file", "filename": str(data)}
+        ask("blockdev-add", {"driver": "raw", "node-name": name, "file": file})
+        ask("device_add", {"driver": "usb-storage", "drive": name, "id": name})
+
+    plug("first")
+    subprocess.run(["cp", "-a", data, backup], check=True)
+    boot_and_shut_down(rig, QEMU, ["-drive", f"file={backup},format=raw,if=virtio"])
+    ask("device_del", {"id": "first"})
+    backup.rename(data)
+    plug("second")
+    ask("stop"), ask("cont")
+    vm.await_counting()
+
+
+def test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save(rig, monkeypatch):
+    (fence := rig.directory / "fence").mkdir()
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    a, b, c = map(rig.host, "abc")
+    a.wrapper = preloading(rig, "stop_after_the_save.c")
+    (leaving := Counting(rig, a, QEMU)).await_counting()
+    arriving = Counting(rig, b, QEMU, incoming=True)
+    move = a.migrate("db1", b).id
+    wait_until(lambda: is_stopped(leaving.process), "the save")
+    try:
+        with pytest.raises(RigError, match="another VMM has locked"):
+            rig.vm(SMALL, name="db1").boot(c)
+    finally:
+        leaving.process.signal(signal.SIGCONT)
+    assert b.wait(move).outcome == "completed"
+    arriving.await_counting()

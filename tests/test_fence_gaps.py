@@ -1,4 +1,4 @@
-"""What the fence is known to miss, or to refuse wrongly."""
+"""The corners of the fence, and what it is known to miss."""
 
 import contextlib
 import fcntl
@@ -14,7 +14,8 @@ from relay import Relay
 from released import taken_from
 from rig import wait_until
 from shims import c_vmm
-from test_fence import end, on_storage
+from staging import SMALL
+from test_fence import end, moved, on_storage
 from test_fence_locks import boot_while_the_lock_is_gone, is_refused, lock_all
 from test_fence_waits import await_hang
 from test_qemu_fence import loaded
@@ -59,6 +60,30 @@ def test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes(rig, a, 
             stale = attached(b, "incoming")
             a.retry(move)
             b.wait(move, lambda now: stale.events("resumed") or "would run twice" in str(now))
+            assert not stale.events("resumed")
+
+
+@known_issue("a state that the mark no longer names passes the fence")
+def test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds(rig, a, b, directory):
+    start, hosts = c_vmm(rig, "small_vmm.c"), [rig.host("c"), rig.host("d")]
+    leaving, arriving = start(a.vmm_socket, "boot"), start(b.vmm_socket, "incoming")
+    leaving.wait("ready"), arriving.wait("ready")
+    wait_until(lambda: a.vms() and b.vms(), "the VMMs to attach")
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.COPYING)
+        move = a.migrate("small", relay, 1).id
+        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the load")
+        leave_to_the_keeper(a, b, leaving, arriving, move, relay)
+        (afresh := rig.vm(SMALL, name="small")).boot(hosts[0])
+        for _ in range(33):
+            last = moved(afresh, *hosts)
+            hosts.reverse()
+        end(last)
+        (stale := start(b.vmm_socket, "incoming")).wait("ready")
+        wait_until(b.vms, "the VMM to attach")
+        a.retry(move)
+        b.wait(move, lambda now: stale.events("resumed") or "would run twice" in str(now))
+        with the_known_issue():
             assert not stale.events("resumed")
 
 

@@ -116,6 +116,15 @@ bool has_move(Roster& roster, const std::string& vm, bool (*is_such)(const Recor
   });
 }
 
+// It may still call a socket that the agent had before.
+bool has_unheard_vmm(Host& host, Attendance& attendance, const std::string& vm) {
+  const Attendance::Heard heard = attendance.heard();
+  return std::ranges::any_of(host.history->of_vm(vm), [&](const v1::Migration& past) {
+    return past.role() == v1::ROLE_DESTINATION && past.has_presence_id() &&
+           attendance.may_return(past, heard);
+  });
+}
+
 }  // namespace
 
 Finding search(const Host& host, const std::string& vm, const Departure& departure) {
@@ -156,10 +165,12 @@ wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const wir
                    const std::string& peer) {
   const std::string vm(question.vm.view());
   const Result<> heard = attendance.check_has_heard_from(vm);
+  const bool may_be_unheard = has_unheard_vmm(host, attendance, vm);
   const bool was_coming = has_move(roster, vm, may_hold_copy);
   if (runs_here(host, roster, vm) && !runs_a_namesake(host, vm, question.ticket))
     return wire::Prospect{.runs_vm = true};
   if (!heard) return not_yet(heard.error().message);
+  if (may_be_unheard) return not_yet("a VMM that has had it lives there, and is not attached");
   if (was_coming || has_move(roster, vm, may_hold_copy))
     return not_yet("a move of it is open there");
   Result<std::optional<Departure>> left = host.departures.find(vm);

@@ -1,5 +1,6 @@
 #include "vmm/fence/fence.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #define XXH_INLINE_ALL  // A VMM need not link that library for this.
@@ -36,6 +37,12 @@ std::string own_file_in(const std::string& directory, const std::string& name, u
                      ticket != 0 ? fmt::format("@{:016x}", ticket) : "");
 }
 
+// 0 if it is not known.
+ino_t inode_of(const std::string& path) {
+  struct stat about{};
+  return ::stat(path.c_str(), &about) == 0 ? about.st_ino : 0;
+}
+
 bool is_image_at(const MarkFile& file, const std::string& path) {
   std::error_code error;
   return file.kind() != Kind::kOwnFile &&
@@ -64,6 +71,14 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   auto is_among = [](const auto& list, const Place& place) {
     return std::ranges::count(list, place.file.path()) > 0;
   };
+  // A running VM has been given another file of that name, whose mark tells of another past.
+  const bool runs = state_ == State::kRunning;
+  std::erase_if(places_, [&](const Place& place) {
+    if (!runs || place.inode == 0 || place.stale_on || place.file.kind() != Kind::kImage)
+      return false;
+    const ino_t found = inode_of(place.file.path());
+    return found != 0 && found != place.inode;
+  });
   // No snapshot or block job may make a stale copy fresh, so a former top is still looked at.
   for (Place& place : places_) {
     if (place.file.kind() != Kind::kImage || is_among(paths, place)) continue;
@@ -84,6 +99,10 @@ void Fence::set_disks(const std::vector<std::string>& paths,
           image_locks_ == ImageLocks::kOurs ? file.find_whole_lock(vm_) : WholeLock();
       places_.push_back({std::move(file), OwnEntry(vm_, seen)});
     }
+  }
+  for (Place& place : places_) {
+    if (place.inode == 0 && place.file.kind() == Kind::kImage)
+      place.inode = inode_of(place.file.path());
   }
 }
 
@@ -113,6 +132,10 @@ void Fence::probe() {
   for (Place& place : places_) {
     place.note(place.file.kind() == Kind::kBackingImage ? look_below(place) : place.file.probe());
   }
+  for (Place& top : places_) {
+    if (top.file.kind() != Kind::kImage || top.probed || !count_copies_below()) continue;
+    if (Result<MarkFile::Look> seen = top.file.look(vm_)) top.probed = seen->mark;
+  }
   sum_up_troubles();
 }
 
@@ -134,6 +157,7 @@ Result<> Fence::begin_pause() {
     if (runs) PF_TRY(note_run_at(place));
     return note_pause_at(place);
   });
+  is_pausing_ = runs && noted;
   unlock_unheld();
   return noted;
 }
@@ -151,6 +175,7 @@ Result<> Fence::handle_saved(std::span<const std::byte> state) {
   if (noted) {
     for (Place& place : places_) place.entry.set_digest(digest);
   }
+  is_pausing_ = false;
   state_ = State::kStopped;
   unlock_unheld();
   return noted;
@@ -186,10 +211,14 @@ std::optional<uint32_t> Fence::count_copies_below() const {
   return sum;
 }
 
-// This VMM may have first read the backing images only after a boot on one.
+// This VMM may have first read the backing images only after a boot on one. If it read them before
+// the save, it has seen any such boot for itself, and they need not be the source's files.
 Result<> Fence::check_below_as_saved() {
   const std::optional<uint32_t> found = count_copies_below();
-  auto knew_fewer = [&](const Place& top) { return top.copies_below && top.copies_below < found; };
+  auto knew_fewer = [&](const Place& top) {
+    const bool came_first = top.probed && !top.probed->find_below(vm_, top.entry.digest());
+    return top.copies_below && top.copies_below < found && !came_first;
+  };
   if (std::ranges::none_of(places_, knew_fewer)) return {};
   auto has_copies = [&](const Place& one) {
     return one.first_seen && one.first_seen->count_copies(vm_) > 0;
@@ -235,6 +264,7 @@ Result<> Fence::take() {
 
 Result<> Fence::try_to_take() {
   ScopedLock lock(mutex_);
+  is_pausing_ = false;
   Result<> taken = take_all();
   if (Result<> wanted = check_not_given_up(); !wanted) taken = wanted;
   unlock_unheld();
@@ -344,7 +374,7 @@ Result<> Fence::handle_opening() {
 // It writes nothing: a host that has lost its lock would write late, and pass for fresh.
 void Fence::handle_stop() {
   ScopedLock lock(mutex_);
-  state_ = State::kStopped;
+  state_ = std::exchange(is_pausing_, false) ? State::kTaken : State::kStopped;
   unlock_unheld();
 }
 

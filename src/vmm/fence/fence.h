@@ -93,6 +93,7 @@ class Fence {
   void handle_start();
   // The same for a VM that runs already, whoever holds the lock.
   void handle_boot();
+  // After begin_pause(), the VM stays taken until it is saved.
   void handle_stop();
   // For images that this VMM or an earlier one of the VM was seen to lock whole. Our lock is in the
   // way of that one. The first lets go of ours until the second, which has to follow even if it
@@ -115,6 +116,8 @@ class Fence {
     std::optional<Mark> first_seen;        // Of a backing image, which need not name the copy.
     std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
     Fd reservation;
+    ino_t inode = 0;
+    std::optional<Mark> probed;  // Of an image, once those below it had been read.
     bool names_copy = false;
     bool owes_flush = false;
     bool is_lent = false;
@@ -173,6 +176,7 @@ class Fence {
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
+  bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

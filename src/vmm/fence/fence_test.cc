@@ -113,6 +113,8 @@ TEST_P(FenceTest, ABootBetweenTheStopAndTheSaveFailsThePause) {
   ASSERT_TRUE(source->begin_pause());
   source->handle_stop();
   Vmm fresh = vmm();
+  EXPECT_THAT(refusal(fresh->take()), HasSubstr("has locked"));
+  source->let_go();  // As where QEMU's own locks stand in, or the storage has dropped ours.
   ASSERT_TRUE(fresh->take());
   EXPECT_THAT(refusal(source->handle_saved(bytes("state"))), HasSubstr("has locked"));
   fresh->handle_start();
