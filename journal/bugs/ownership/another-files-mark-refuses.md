@@ -1,0 +1,15 @@
+# The mark of another file refuses the only copy
+
+**Partly fixed.** Cost: a `stat` of each image whenever a running VM's disks are listed, and one more read of an overlay's mark as a VMM attaches.
+
+Found by an independent tester, in two forms.
+1. A backup of a data disk was tried out under the VM's name, and then plugged in in the original's place. The next `cont` was refused as stale.
+2. Each host had its own base, and only the one that the VM was installed on had a mark. Every move back to that host failed.
+
+**Cause.** What was known of one file was held against another: in the first by its path, and in the second by [the count that a save leaves](boot-below-a-snapshot.md) for a VMM that starts later.
+
+**Fix.** A running VM whose image has another inode begins anew there. And a destination that read its backing images before the save ignores the count, since it sees any later boot for itself.
+
+**What is left,** by reading: a VMM that is started for a `retry` still goes by the count. Remove the mark of that base.
+
+**Tests.** `test_a_backup_that_was_tried_out_can_be_plugged_in` and the one before it in [test_fence_changes.py](../../../tests/test_fence_changes.py).
