@@ -173,3 +173,26 @@ def test_a_vm_moves_onto_a_raw_conversion_of_its_base(rig, a, b):
         drive(f"{top},backing.driver=raw,backing.file.filename={other}"),
     )
     assert move(a, b) == "completed"
+
+
+@pytest.mark.parametrize(
+    "worn, ms, bad_byte",
+    [("own", 30, -1), ("base", 12, (196 << 20) + 200_000)],
+    ids=["slow at the destination", "a bad sector at the source"],
+)
+def test_a_worn_disk_under_a_base_keeps_no_vm_from_moving(
+    rig, a, b, monkeypatch, worn, ms, bad_byte
+):
+    (base := rig.directory / "base").write_bytes(b"Z" * (200 << 20))
+    own, top = shutil.copy2(base, rig.directory / "own"), rig.directory / "top"
+    run("qemu-img", "create", "-fqcow2", "-Fraw", "-b", base, top, "2G")
+    fault = dict(WORN=rig.directory / worn, WORN_MS=ms, WORN_AT=bad_byte)
+    with monkeypatch.context() as patch:
+        for setting in preloading(rig, "worn_disk.c", **fault)[1:]:
+            patch.setenv(*setting.split("=", 1))
+        on_own = drive(f"{top},backing.driver=raw,backing.file.filename={own}")
+        leaving = Counting(rig, a, QEMU, *drive(top))
+        wait_until(lambda: not reads_a_base(leaving), "the source to have read its base")
+        arriving = Counting(rig, b, QEMU, *on_own, incoming=True)
+    assert a.wait(a.migrate("db1", b).id).outcome == "completed"
+    arriving.await_counting()

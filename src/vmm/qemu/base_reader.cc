@@ -44,8 +44,13 @@ Fd open_again(const Fd& file) {
 
 }  // namespace
 
+void BaseReader::Reading::await(Instant deadline) {
+  is_awaited = true;
+  while (!has_ended && now() < deadline) std::this_thread::sleep_for(1ms);
+}
+
 void BaseReader::Reading::tell(ImageTraits& image) const {
-  image.is_being_read = !has_ended;
+  image.is_being_read = !has_ended && !follows_a_failure;
   image.data_digest = image.is_being_read ? 0 : digest.load();
 }
 
@@ -74,6 +79,7 @@ void BaseReader::begin(const block_layer::Image& image, const FileVersion& versi
   if (known && known->version == version && (!known->has_ended || known->digest != 0)) return;
   if (is_on_a_network(image.file)) return;
   auto reading = replace(image.traits.name, version);
+  reading->follows_a_failure = known && known->version == version;
   auto read = [reading, file = open_again(image.file), kind = image.kind] {
     uint64_t done = 0, next_rest = kReadAtOnce;
     reading->digest = digest_of_data(file, kind, [&](uint64_t bytes) {
@@ -109,9 +115,14 @@ void BaseReader::recall(ImageTraits& image) {
 void BaseReader::await(ImageTraits& image, Instant deadline) {
   if (!image.is_being_read) return;
   auto reading = find(image.name);
-  reading->is_awaited = true;
-  while (!reading->has_ended && now() < deadline) std::this_thread::sleep_for(1ms);
+  reading->await(deadline);
   reading->tell(image);
+}
+
+void BaseReader::await_all() {
+  for (const auto& [_, reading] : readings_.load()) {
+    if (reading) reading->await(kNever);
+  }
 }
 
 }  // namespace pageferry::qemu

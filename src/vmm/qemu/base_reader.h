@@ -27,6 +27,8 @@ class BaseReader {
   void tell(ImageTraits& image, const FileVersion& version);
   // The same once more, for one that was being read.
   void await(ImageTraits& image, Instant deadline);
+  // Waits for all that have been begun.
+  void await_all();
   // Gives one that has no hash the last that its file had, if only the time has changed since.
   void recall(ImageTraits& image);
 
@@ -37,7 +39,10 @@ class BaseReader {
     std::atomic<uint64_t> digest = 0;
     std::atomic<bool> has_ended = false;
     std::atomic<bool> is_awaited = false;
+    // Nobody waits for a second try, since a bad sector would fail each one.
+    std::atomic<bool> follows_a_failure = false;
 
+    void await(Instant deadline);
     void tell(ImageTraits& image) const;
   };
 

@@ -176,7 +176,10 @@ Result<Traits::Disks> DiskSurvey::take_in_time() {
   under_way_ = next_look_.get_future();
   is_due_ = true;
   is_due_.notify_one();
-  if (under_way_.wait_for(kPatience) != std::future_status::ready) return {};
+  if (under_way_.wait_for(kPatience) != std::future_status::ready) {
+    if (awaits_vm_) bases_.await_all();
+    return {};
+  }
   Traits::Disks disks = PF_TRY(under_way_.get());
   await_bases(disks, awaits_vm_ ? kNever : deadline);
   return disks;
