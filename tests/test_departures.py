@@ -343,3 +343,23 @@ def test_a_vm_that_its_source_could_not_resume_may_have_been_taken_over(rig):
         assert b.wait(move.id).outcome == "completed"
         move.go_on(), a.start()
         assert_no_boot(rig, move, a, "not-running-elsewhere")
+
+
+@known_issue("a search that ends in a circle leaves no lead to the host that asked")
+def test_no_boot_after_a_round_trip_and_a_cold_boot(rig, a, b):
+    first, c = rig.host("first"), rig.host("c")
+    end((trip := Trip(rig, first, a, b, c, a)).vmm)
+    boot(rig, trip, first)
+    assert_is_no_second_copy(rig, trip, a)
+
+
+@known_issue("any old mark passes for one that has seen the last run")
+def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
+    (below := (fence := share_a_fence(rig, monkeypatch)) / "below").mkdir()
+    trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
+    shutil.copy2(fence / trip.vm.name, below)
+    moved(trip.vm, a, b)
+    await_no_notice(a)
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(below))
+    a.kill()
+    assert_is_no_second_copy(rig, trip, a)
