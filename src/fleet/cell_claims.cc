@@ -73,7 +73,7 @@ uint64_t Cell::add_claim(const Host& from, const Move& move) {
   v1::Claim& claim = *intent_.add_claims();
   claim.set_from(from.name);
   claim.set_to(move.to);
-  claim.set_from_boot(digest_of_boot(from.facts));
+  if (hosts_.contains(from.name)) claim.set_from_boot(digest_of_boot(from.facts));
   claim.set_ties_ids_to_vmms(from.facts.ties_ids_to_vmms());
   const Host unheard;
   const Host& to = hosts_.contains(move.to) ? hosts_.at(move.to) : unheard;
