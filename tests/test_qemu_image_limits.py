@@ -113,6 +113,18 @@ def test_bases_that_are_touched_in_precopy_hold_no_move_up(rig, a, b):
     assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
 
 
+def test_a_base_that_is_overwritten_in_precopy_is_not_taken_for_touched(rig, a, b):
+    leaving, _, (_, other), switch = on_own_bases(rig, a, b)
+    run("qemu-io", "-c", "write -P 1 1G 16M", new := shutil.copy(other, rig.directory / "new"))
+    begun = a.migrate("db1", b, ENDLESS).id
+    a.wait(begun, lambda now: now.phase == "precopy")
+    switch.touch()
+    shutil.copy(new, other)
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "failed"
+    leaving.await_counting()
+
+
 def test_a_guest_is_not_stopped_until_a_base_has_been_read_after_a_commit(rig, a, b):
     leaving, _, _, switch = on_own_bases(rig, a, b)
     switch.touch()

@@ -68,8 +68,9 @@ std::shared_ptr<BaseReader::Reading> BaseReader::replace(const std::string& name
     FileVersion touched = earlier->version;
     std::get<int64_t>(touched) = std::get<int64_t>(version);
     const uint64_t digest = earlier->digest;
-    if (touched == version)
-      reading->earlier_digest = digest != 0 ? digest : earlier->earlier_digest;
+    if (touched != version) return;
+    reading->earlier_digest = digest != 0 ? digest : earlier->earlier_digest;
+    reading->earlier_samples = digest != 0 ? earlier->samples.load() : earlier->earlier_samples;
   });
   return reading;
 }
@@ -99,7 +100,10 @@ void BaseReader::note(const std::string& name, const FileVersion& version, uint6
 }
 
 void BaseReader::tell(ImageTraits& image, const FileVersion& version) {
-  if (auto known = find(image.name); known && known->version == version) known->tell(image);
+  auto known = find(image.name);
+  if (!known || known->version != version) return;
+  if (image.digest != 0) known->samples = image.digest;
+  known->tell(image);
 }
 
 void BaseReader::recall(ImageTraits& image) {
@@ -108,6 +112,8 @@ void BaseReader::recall(ImageTraits& image) {
   const auto [device, inode, bytes, time] = reading->version;
   if (inode != image.inode || bytes != image.file_bytes) return;
   const uint64_t digest = reading->digest;
+  const uint64_t before = reading->earlier_samples;
+  if (digest == 0 && before != 0 && image.digest != 0 && image.digest != before) return;
   image.data_digest = digest != 0 ? digest : reading->earlier_digest;
   if (image.data_digest != 0) image.is_being_read = false;
 }

@@ -29,13 +29,15 @@ class BaseReader {
   void await(ImageTraits& image, Instant deadline);
   // Waits for all that have been begun.
   void await_all();
-  // Gives one that has no hash the last that its file had, if only the time has changed since.
+  // Gives one that has no hash the last that its file had, if only the time has changed since, and
+  // its samples have not.
   void recall(ImageTraits& image);
 
  private:
   struct Reading {
     FileVersion version;
-    uint64_t earlier_digest = 0;
+    uint64_t earlier_digest = 0, earlier_samples = 0;
+    std::atomic<uint64_t> samples = 0;
     std::atomic<uint64_t> digest = 0;
     std::atomic<bool> has_ended = false;
     std::atomic<bool> is_awaited = false;
