@@ -7,6 +7,7 @@
 | [A host that crashes just as it is granted a reboot counts as patched](crash-passes-for-a-patch.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
+| [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
@@ -21,6 +22,7 @@
 | [With `--max-postcopy`, each move of a libvirt domain was refused](cap-keeps-a-domain-from-a-drain.md) | fixed |
 | [After `local.vmm_socket` was changed, a host with running VMs was granted a reboot](changed-socket-hides-vms.md) | fixed |
 | [A rollout doubted a move that its destination had called completed](completed-arrival-called-lost.md) | fixed |
+| [A drain and a pause were confirmed before the hosts knew of them](confirmed-before-the-hosts-knew.md) | fixed |
 | [A cordoned host took a VM after a crash, or in a cell that had stopped](cordon-confirmed-with-the-door-open.md) | fixed |
 | [A rollout succeeded, and a drain said nothing, though a VM had gone with its source](cordon-hides-a-vm-lost-with-its-source.md) | fixed |
 | [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
@@ -55,6 +57,7 @@
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
 | [A fleet overlooked a VM that a move had left paused](fleet-overlooks-a-vm-left-paused.md) | fixed |
 | [A drain or a rollout said nothing of a VM that it had left stopped](fleet-passed-over-a-stopped-vm.md) | fixed |
+| [A host that brought a grant from a cell with a fast clock got no next one](foreign-grant-bars-the-next.md) | fixed |
 | [With several cells, `uncordon --forget` could not be repeated](forget-cannot-be-repeated-among-cells.md) | fixed |
 | [A VM that was booted after a crash passed for the one that had been lost](fresh-vm-passes-for-a-lost-one.md) | fixed |
 | [A host that sat on its grant was not named after a planner's clock had been ahead](grant-dated-by-its-number.md) | fixed |
@@ -66,10 +69,10 @@
 | [Reloading a planner's key early in its term stopped a sound cell](key-reload-stops-a-cell.md) | fixed |
 | [An `uncordon` that was late ended a later, confirmed drain](late-uncordon.md) | fixed |
 | [A VM that was booted afresh erased the loss of its namesake](later-boot-erases-a-loss.md) | fixed |
+| [Later endings hid a lost VM from a drain](later-endings-hide-a-loss.md) | fixed |
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
 | [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
-| [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | fixed |
 | [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
 | [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | fixed |
@@ -126,5 +129,7 @@
 | [A watch succeeded for a rollout that lacked a host which was not cordoned](watch-passed-a-host-that-had-asked-to-reboot.md) | fixed |
 | [A watch exited with 0 though one cell had never begun the rollout](watch-succeeds-for-a-cell-that-never-began.md) | fixed |
 | [A watched rollout exited with 0 when its cell stopped](watch-succeeds-when-its-cell-stops.md) | fixed |
+| [A rollout's watch used up the warning of a lost VM, and never printed it](watch-swallows-a-loss.md) | fixed |
+| [A drain's watch took a later drain for its own](watch-takes-a-later-drain-for-its-own.md) | fixed |
 | [The kernel's write tracking was believed unless a VMM said otherwise](write-tracking-believed-unasked.md) | fixed |
 | [One wrong clock hid a lost VM from a drain or a rollout](wrong-clock-hid-a-loss.md) | fixed |

@@ -4,10 +4,11 @@
 
 | bug | state |
 | --- | --- |
-| [Two fresh copies that start at once beside a reader's lock both run](two-starts-beside-a-reader.md) | open |
+| [A state that the mark no longer names runs](mark-forgets-a-state.md) | open |
+| [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
-| [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
+| [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | partly fixed |
@@ -15,7 +16,8 @@
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
-| [A VM without a fence leaves a record that says it has one](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
+| [A supervisor's boot gets into the blackout of a later move](supervisor-takes-the-blackout.md) | partly fixed |
+| [A boot is left to a fence that cannot refuse it](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
 | [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
@@ -45,8 +47,10 @@
 | [A destination on an empty or damaged disk forgot a boot that it had seen](empty-disk-forgot-a-boot.md) | fixed |
 | [A destination's `cancelled` or `failed` was open again after a restart](ending-opens-again.md) | fixed |
 | [Three endings that a host worked out later were false](endings-worked-out-wrongly.md) | fixed |
+| [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | fixed |
 | [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | fixed |
 | [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | fixed |
+| [A source that could not resume its VM forgets where it may be](failed-move-forgets-a-take-over.md) | fixed |
 | [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
 | [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | fixed |
 | [A copy that the fence has refused runs at a later try](fence-forgets-a-refusal.md) | fixed |
@@ -56,6 +60,7 @@
 | [Both hosts waited for ever after a cancel that the source's disk had missed](forgotten-cancel-leaves-both-waiting.md) | fixed |
 | [A restart forgot an accepted `postcopy`](forgotten-postcopy-order.md) | fixed |
 | [A truthful `take-over` at a former destination runs a VM twice](former-destination-takes-over.md) | fixed |
+| [A host denies a VM whose VMM calls its former socket](former-socket-hides-a-vm.md) | fixed |
 | [A move pauses a VM whose fence has long taken no writes](frozen-storage-freezes-the-vm.md) | fixed |
 | [A full fence directory strands a VM that has no mark yet](full-directory-strands-a-vm.md) | fixed |
 | [A destination on a full or old disk forgets a boot that it has seen](full-disk-forgot-a-boot.md) | fixed |
@@ -89,6 +94,7 @@
 | [A hot-plug freezes a running guest while the fence's directory hangs](plug-waits-for-the-fence.md) | fixed |
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
+| [Storage that was read-only for a moment bars every later move](read-only-spell-bars-every-move.md) | fixed |
 | [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
@@ -110,6 +116,7 @@
 | [`take-over` of a second attempt is not checked for staleness](second-attempt-taken-over-unchecked.md) | fixed |
 | [A VM whose image is shareable is listed as fenced, and runs twice](shareable-image-has-no-lock.md) | fixed |
 | [A destination that waits for its disk denies that the VM runs there](slow-disk-hides-a-running-vm.md) | fixed |
+| [A source tried a stale copy for 80 s, and not for 30](slow-refusals-prolonged-the-tries.md) | fixed |
 | [After a completed postcopy, the source kept its copy and a job for good](source-kept-a-dead-copy.md) | fixed |
 | [A source waited for ever for a destination that had completed and lost its disk](source-never-hears-of-an-arrival.md) | fixed |
 | [A source that could not save an ending never learnt it](source-never-learnt-an-unsaved-ending.md) | fixed |
@@ -124,6 +131,7 @@
 | [One passing error of the storage opens the fence for good](storage-error-opens-the-fence.md) | fixed |
 | [`take-back` resumed an old copy beside the VM itself](take-back-of-a-stale-copy.md) | fixed |
 | [`take-back` is refused for a domain that never ran at its destination](take-back-refused-though-it-never-ran.md) | fixed |
+| [Two fresh copies that start at once beside a reader's lock both run](two-starts-beside-a-reader.md) | fixed |
 | [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
 | [A restarted source says `unknown` of a managed move, and then `completed`](unknown-and-then-completed.md) | fixed |
 | [A cancel that the source's disk had missed was never told to the destination](unsaved-cancel-is-never-told.md) | fixed |

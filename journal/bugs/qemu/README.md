@@ -4,10 +4,10 @@
 
 | bug | state |
 | --- | --- |
+| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
-| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
@@ -75,4 +75,5 @@
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
 | [A destination that had waited through offline work served an old base or size](waiting-destination-served-an-old-base.md) | fixed |
 | [A cut in postcopy fired the guest's watchdog](watchdog-fired-in-a-cut.md) | fixed |
+| [A slow disk or a bad sector under a base kept a VM from ever moving](worn-disk-strands-a-vm.md) | fixed |
 | [A `yank` cut the adapter's monitor, and left the VM stopped](yank-cut-the-adapters-monitor.md) | fixed |

@@ -48,6 +48,7 @@
 | [A host that was drained in time was overdue once it was powered off](overdue-after-the-fact.md) | fixed |
 | [A failed offer with postcopy left libvirt a job that never ended](postcopy-told-too-early.md) | fixed |
 | [A test wanted some postcopy of a domain that could arrive without any](postcopy-was-over-before-the-resume.md) | fixed |
+| [A guest that powered off after a cancelled pause was called lost](power-off-after-a-cancel-was-called-lost.md) | fixed |
 | [A VM that was shut down just before its move was called lost](power-off-before-a-move-was-called-lost.md) | fixed |
 | [A guest that powered off from the pause on was called lost](power-off-in-postcopy-is-called-lost.md) | fixed |
 | [A VM that its tenant powered off in precopy was called lost](power-off-in-precopy-was-called-lost.md) | fixed |

@@ -4,6 +4,8 @@
 
 | bug | state |
 | --- | --- |
+| [The judges excused too much, and blamed wrongly](judges-excused-too-much.md) | partly fixed |
+| [No random check troubled the fence, restarted a VMM or powered a guest off](random-checks-missed-the-worst-bugs.md) | partly fixed |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
 | [The workload of chaos was made smaller after a seed had failed](chaos-workload-was-eased.md) | fixed |
 | [The fleet's benchmark paused itself over VMs that had never moved](fleet-benchmark-paused-itself.md) | fixed |
