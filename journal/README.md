@@ -10,6 +10,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 <!-- ./dev journal writes from here -->
 - [A host that crashes just as it is granted a reboot counts as patched](bugs/fleet/crash-passes-for-a-patch.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](bugs/fleet/record-waits-for-abandon.md): open.
+- [A copy that has never run writes its images, and outdates no other boot](bugs/ownership/copy-that-never-ran-writes.md): open.
 - [A state that the mark no longer names runs](bugs/ownership/mark-forgets-a-state.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
@@ -50,7 +51,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (129), [libvirt](bugs/libvirt/README.md) (60), [ownership](bugs/ownership/README.md) (138), [qemu](bugs/qemu/README.md) (73), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (49), [tests](bugs/tests/README.md) (23), [transfer](bugs/transfer/README.md) (49).
+All bugs, by area: [fleet](bugs/fleet/README.md) (129), [libvirt](bugs/libvirt/README.md) (60), [ownership](bugs/ownership/README.md) (139), [qemu](bugs/qemu/README.md) (73), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (49), [tests](bugs/tests/README.md) (23), [transfer](bugs/transfer/README.md) (49).
 <!-- to here -->
 
 ## The rest

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from counting import Counting
+from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 from shims import preloading
@@ -208,3 +209,27 @@ def test_a_worn_disk_under_a_base_keeps_no_vm_from_moving(
         arriving = Counting(rig, b, QEMU, *on_own, incoming=True)
     assert a.wait(a.migrate("db1", b).id).outcome == "completed"
     arriving.await_counting()
+
+
+def with_an_unread_base(rig, a, b):
+    """The source never finishes reading its base, and the destination's is empty."""
+    top = overlay(rig, large_base(rig))
+    a.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=top)
+    return pair(rig, a, b, QEMU, drive(top), on_base(top, image(rig, name="empty")))
+
+
+@known_issue("a base that is still being read passes the dry run")
+def test_a_dry_run_promises_nothing_of_a_base_that_it_cannot_compare(rig, a, b):
+    with_an_unread_base(rig, a, b)
+    fits = a.dry_run("db1", b).fits
+    with the_known_issue():
+        assert not fits
+
+
+@known_issue("the wait for a base counts as a blackout")
+def test_a_guest_that_was_never_stopped_has_no_blackout(rig, a, b):
+    leaving, _ = with_an_unread_base(rig, a, b)
+    failed = a.wait(a.migrate("db1", b).id)
+    assert leaving.status() == "running" and "STOP" not in str(leaving.monitor._events)
+    with the_known_issue():
+        assert failed.blackout_ms == 0

@@ -1,10 +1,11 @@
 """A drain or a rollout hears of a VM that a move by hand has lost."""
 
 import os
+import shutil
 import signal
 
 import pytest
-from fleets import ROLLOUT, start_fleet, status
+from fleets import ROLLOUT, patch, start_fleet, status
 from known import known_issue, the_known_issue
 from rig import wait_until
 
@@ -45,3 +46,35 @@ def test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts(rig):
         plane.ask("uncordon", name, "--dead")
     with the_known_issue():
         assert status(plane)["rollout"]["state"] == "STATE_PAUSED"
+
+
+def near_a_rollouts_end(rig):
+    """A move by hand is under way between two patched hosts. Returns its source, and the last."""
+    plane, a, b, last = start_fleet(rig, dict(a=[], b=[], c=[]))
+    plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
+    patch(a), patch(b)
+    wait_until(lambda: plane.hosts()["b"]["state"] == "STATE_READY", "its return", every=0.2)
+    plane.ask("uncordon", "b")  # This returns once it takes VMs.
+    a.vmms.boot("db", "16MiB")
+    a.host.migrate("db", b.host, precopy_passes=0, max_rate_gbit=0.001)
+    wait_until(b.vmms.needed, "postcopy")
+    plane.ask("cordon", "b"), plane.ask("uncordon", "b")  # So it has reported since.
+    return plane, a, last
+
+
+def final_state(plane):
+    plane.cli("rollout", "status", "--watch")
+    return status(plane)["rollout"]["state"]
+
+
+@known_issue("nothing claims a move whose source is heard, and has forgotten it")
+def test_a_rollout_pauses_for_a_vm_whose_source_returns_with_an_empty_disk(rig):
+    plane, a, last = near_a_rollouts_end(rig)
+    a.host.kill()
+    shutil.rmtree(a.host.config["state_dir"])
+    a.reboot()
+    plane.ask("cordon", "a"), plane.ask("uncordon", "a")
+    patch(last)
+    state = final_state(plane)
+    with the_known_issue():
+        assert state == "STATE_PAUSED"

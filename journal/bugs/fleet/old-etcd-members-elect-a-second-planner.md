@@ -18,3 +18,5 @@ At first the earlier always won. An independent tester read that this drew a sou
 **What was weighed.** The cluster's id in the intent does not help, since the old cluster has an old intent with its own id. To leave office at any sight of a second cluster would stop a sound cell, and so would the sight of a second lease: the old members return with the one that they had.
 
 **Tests.** `test_a_cell_has_one_planner_when_old_members_of_etcd_return`, `test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member` and `test_two_planners_do_not_stay_in_office_once_one_sees_both_clusters`.
+
+A tester of these cures still lost a confirmed drain, in one run of one, when the old site returned after the restore: the cell stopped, and said that changes were lost. By reading, whichever planner first sees the other resigns, even the one that has the hosts.

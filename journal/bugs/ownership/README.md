@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [A copy that has never run writes its images, and outdates no other boot](copy-that-never-ran-writes.md) | open |
 | [A state that the mark no longer names runs](mark-forgets-a-state.md) | open |
 | [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |

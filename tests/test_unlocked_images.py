@@ -1,0 +1,67 @@
+"""Where the fence still lets two QEMUs write an image that they do not lock."""
+
+import subprocess
+
+import pytest
+from counting import Counting
+from known import known_issue, the_known_issue
+from qemu.versions import QEMU
+from rig import wait_until
+from test_boot_guard import await_no_notice
+from test_departures import share_a_fence
+from test_fence_exits import SHARED, export, shut_down, write
+from test_fence_locks import is_refused
+from test_fence_waiting_boots import unlocked
+from test_qemu_fence import move_on
+from test_qemu_fence_boots import create
+from test_qemu_fence_stops import stopped
+
+pytestmark = pytest.mark.heavy
+
+
+@known_issue("only a copy that has run outdates others as it writes")
+def test_a_waiting_boot_is_stale_after_a_snapshot_by_another(rig, a, b):
+    options = unlocked(create(rig.directory / "disk.qcow2"))
+    shut_down(stopped(rig, a, QEMU, *options))
+    first = Counting(rig, b, QEMU, *options, "-S")
+    waiting = Counting(rig, rig.host("c"), QEMU, *options, "-S")
+    assert first.human("savevm keep") == ""
+    shut_down(first)
+    is_stale = is_refused(lambda: waiting.monitor.execute("cont"))
+    with the_known_issue():
+        assert is_stale
+
+
+@known_issue("a QEMU that waits with -S reserves nothing")
+def test_no_boot_beside_the_export_of_a_waiting_boot(rig, a, b):
+    (image := rig.directory / "disk").write_bytes(bytes(1 << 20))
+    options = *unlocked(image, "raw"), *SHARED
+    shut_down(earlier := stopped(rig, b, QEMU, *options))
+    wait_until(lambda: not b.vms(), "its exit")
+    export(rig, Counting(rig, a, QEMU, *options, "-S"))
+    boot = earlier.start_again()
+    wait_until(lambda: b.vms() or not boot.alive, "the verdict")
+    with the_known_issue():
+        assert not boot.alive
+
+
+@known_issue("`pageferry run` asks its agent before it knows that it has no fence")
+def test_a_boot_that_is_refused_for_its_missing_fence_writes_nothing(rig, monkeypatch):
+    fence = share_a_fence(rig, monkeypatch)
+    a, b, image = rig.host("a"), rig.host("b"), rig.directory / "disk.qcow2"
+    subprocess.check_call(["qemu-img", "create", "-qfqcow2", "-olazy_refcounts=on", image, "64M"])
+    # blkdebug stands for storage without attributes.
+    options = "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio,file.image.locking=off"
+    (mount := rig.directory / "mount").symlink_to(fence)
+    with monkeypatch.context() as patch:
+        patch.setenv("PAGEFERRY_FENCE", str(mount))
+        (first := Counting(rig, a, QEMU, *options)).await_counting()
+    (moved := move_on(rig, a, b, QEMU, options)).await_counting()
+    await_no_notice(a)
+    write(moved, 1, "0 1M")
+    before = image.read_bytes()
+    mount.unlink(), a.kill()
+    assert first.start_again().wait() in (1, 5)
+    is_unchanged = image.read_bytes() == before
+    with the_known_issue():
+        assert is_unchanged
