@@ -56,4 +56,9 @@ The same method. Since 57bca516 each stop looks at QEMU's jobs and exports, an i
 | Its total, in s | 3.15, 3.17, 3.18 | 3.18, 3.20, 3.21 |
 
 All cures together still cost QEMU about 5 ms, or 4 to 8 with lazy refcounts, and a move takes about 1% longer. The p99 is within its noise.
-**The slowest fault of `busy-2m` was worse in all three pairs.** A late emulator voided two of those, and the cause was not sought.
+The slowest fault of `busy-2m` was worse in all three pairs, and we suspected the lanes' aging. That was noise: ten more runs each of 17adea34 and 83201aee, in turn by twos and none void, gave these medians and ranges.
+
+| `busy-2m`, in ms | 17adea34 | 83201aee |
+| --- | --- | --- |
+| The faults' p99 | 3.4 (3.1 to 3.6) | 3.4 (3.2 to 4.0) |
+| The slowest | 7.3 (5.4 to 26.7) | 5.9 (4.4 to 9.6) |
