@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word
 from known import known_issue, the_known_issue
+from qemu.versions import QEMU
 from relay import Relay, nothing
 from released import BOTH_WAYS, ROOT, install, taken_from
 from rig import RigError, wait_until
@@ -17,6 +18,8 @@ from support import assert_runs_on, spec
 from test_boot_guard import await_no_notice
 from test_fence import end, moved, why_no_fence
 from test_last_word import stall
+from test_qemu_fence import move_on
+from test_qemu_fence_stops import stopped
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -345,15 +348,16 @@ def test_a_vm_that_its_source_could_not_resume_may_have_been_taken_over(rig):
         assert_no_boot(rig, move, a, "not-running-elsewhere")
 
 
-@known_issue("a search that ends in a circle leaves no lead to the host that asked")
-def test_no_boot_after_a_round_trip_and_a_cold_boot(rig, a, b):
+@pytest.mark.parametrize("at", ["a", "c"])
+def test_no_boot_after_a_round_trip_and_a_cold_boot(rig, a, b, at):
     first, c = rig.host("first"), rig.host("c")
     end((trip := Trip(rig, first, a, b, c, a)).vmm)
-    boot(rig, trip, first)
-    assert_is_no_second_copy(rig, trip, a)
+    again = boot(rig, trip, first)
+    assert_no_boot(rig, trip, a if at == "a" else c, "has moved to first and runs there")
+    first.kill(), end(again)
+    assert_runs_on(boot(rig, trip, b))
 
 
-@known_issue("any old mark passes for one that has seen the last run")
 def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
     (below := (fence := share_a_fence(rig, monkeypatch)) / "below").mkdir()
     trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
@@ -362,4 +366,19 @@ def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
     await_no_notice(a)
     monkeypatch.setenv("PAGEFERRY_FENCE", str(below))
     a.kill()
-    assert_is_no_second_copy(rig, trip, a)
+    assert_no_boot(rig, trip, a, "no agent is here")
+
+
+@pytest.mark.parametrize("there", ["the same fence", "no fence"])
+def test_the_failover_of_a_vm_that_was_moved_while_stopped(rig, monkeypatch, there):
+    share_a_fence(rig, monkeypatch)
+    first = stopped(rig, a := rig.host("a"), QEMU)
+    assert not why_no_fence(a, "db1")
+    if there == "no fence":
+        monkeypatch.setenv("PAGEFERRY_FENCE", "")
+    arrived = move_on(rig, a, b := rig.host("b"), QEMU, [])
+    await_no_notice(a)
+    b.kill(), end(arrived)
+    again = first.start_again()
+    wait_until(lambda: a.vms() or not again.alive, "the verdict")
+    assert again.alive == (there == "the same fence"), first.log.read_text()

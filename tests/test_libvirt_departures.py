@@ -2,6 +2,7 @@
 
 import pytest
 from libvirt import Cloud, VirshError
+from rig import wait_until
 from test_libvirt import booted, moved
 from test_libvirt_handover import start_a_namesake
 
@@ -26,3 +27,22 @@ def test_a_domain_is_started_again_only_once_no_host_says_that_it_runs(rig, ther
     elif there == "no agent answers":
         beta.agent.kill()
     start_a_namesake(cloud, alpha, more=same)
+
+
+def test_nor_is_it_restored(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    start_a_namesake(cloud, alpha)
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    alpha.virsh("restore", saved)
+
+    def send_away():
+        wait_until(alpha.agent.vms, "it to attach")
+        alpha.virsh("migrate", "--live", "db1", beta.uri)
+        assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == "completed"
+
+    send_away()
+    with pytest.raises(VirshError, match="would run twice"):
+        alpha.virsh("restore", saved)
+    beta.virsh("destroy", "db1")
+    alpha.virsh("restore", saved)
+    assert "running" in alpha.state("db1")

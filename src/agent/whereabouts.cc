@@ -25,8 +25,10 @@ constexpr size_t kMostHops = 32;
 // No frame has a field for the next host, so a Reject's reason has it behind one of these words.
 constexpr std::string_view kReferral = "sent-on";
 constexpr std::string_view kLead = "may-be-on";
-// Nor for the asking host's address, which the traits have behind this.
+// Nor for the asking host's address, which the traits have behind the first of these. The second
+// comes ahead of it, and names the move whose record closes a circle.
 constexpr std::string_view kAsker = "=asker=";
+constexpr std::string_view kCircle = "=circle=";
 
 wire::Reject referral_to(const Departure& next) {
   const bool is_lead = next.refuses == Departure::Refuses::kIfItRuns && !next.move.empty();
@@ -55,15 +57,22 @@ std::string own_address(const Config& config) {
   return fmt::format("{}{} {}", kAsker, config.link.urgent_port, host);
 }
 
-// Whoever follows the VM here later is sent on to the asker.
-void note_asker(Host& host, const wire::Hello& question, const std::string& peer) {
+std::string circle_at(std::string_view move) { return fmt::format("{}{}\n", kCircle, move); }
+
+// Whoever follows the VM here later is sent on to the asker. `next` is this host's record, which
+// gives way only if it leads round in a circle.
+void note_asker(Host& host, const wire::Hello& question, const std::string& peer,
+                const std::optional<Departure>& next) {
   const std::string vm(question.vm.view());
-  if (!question.traits.starts_with(kAsker) || host.history->of_vm(vm).empty()) return;
+  const std::string head = fmt::format("{}{}", next ? circle_at('#' + next->move) : "", kAsker);
+  if (!question.traits.starts_with(head)) return;
   uint16_t port = 0;
   std::string name = peer;
-  std::istringstream(question.traits.substr(kAsker.size(), kMaxHostBytes)) >> port >> name;
+  std::istringstream(question.traits.substr(head.size(), kMaxHostBytes)) >> port >> name;
   const std::string address = join_host_port(name, port);
   if (!parse_host_port(address, 0)) return;
+  if (next) return host.departures.redirect(vm, next->move, peer, address);
+  if (host.history->of_vm(vm).empty()) return;
   host.departures.note_lead(vm, {.move = to_string(question.id),
                                  .peer = peer,
                                  .address = address,
@@ -79,7 +88,7 @@ bool runs_a_namesake(Host& host, const std::string& vm, Ticket ticket) {
 }
 
 Result<bool> ask_once(const Host& host, const std::string& vm, const Departure& to,
-                      Instant deadline) {
+                      Instant deadline, const std::string& circle = "") {
   auto [address, port] = PF_TRY(parse_host_port(to.address, 0));
   const Record route{
       .peer = std::string_view(to.peer), .address = std::string_view(address), .urgent_port = port};
@@ -88,7 +97,7 @@ Result<bool> ask_once(const Host& host, const std::string& vm, const Departure& 
                           .vm = std::string_view(vm),
                           .shapes = {{kBlockBytes, kBlockBytes}},
                           .ticket = to.ticket,
-                          .traits = own_address(host.config),
+                          .traits = circle + own_address(host.config),
                           .purpose = wire::Purpose::kDryRun};
   auto rest = [&](Instant) { return now() < deadline ? Result<>() : fail("no answer"); };
   return PF_TRY(ask(host, route, Channel::kUrgent, hello, rest)).prospect.runs_vm;
@@ -141,9 +150,12 @@ Finding search(const Host& host, const std::string& vm, const Departure& departu
     if (is_dead_end)
       return {kUnknown, fmt::format("was sent to {}, which has not ruled that out: {}", to.peer,
                                     runs.error().message)};
-    // A VM that was lost on its way back leaves a circle. Had it come round, that record would have
-    // gone.
-    if (!followed.insert(next->text()).second) return {kNowhere};
+    // A VM that has come round, or was lost on its way back, leaves a circle. No host on that has
+    // said no, and so none has noted the asker.
+    if (!followed.insert(next->text()).second) {
+      std::ignore = ask_once(host, vm, to, deadline, circle_at(next->move));
+      return {kNowhere};
+    }
     follows_a_lead |= !next->needs_denial();
     to = *next;
     to.ticket = departure.ticket;
@@ -176,10 +188,8 @@ wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const wir
   Result<std::optional<Departure>> left = host.departures.find(vm);
   if (!left) return not_yet(left.error().message);
   const std::optional<Departure>& next = *left;
-  if (!next) {
-    note_asker(host, question, peer);
-    return wire::Prospect{};
-  }
+  note_asker(host, question, peer, next);
+  if (!next) return wire::Prospect{};
   if (next->address.empty())
     return wire::Reject{true, std::string_view("it does not know where it is")};
   return referral_to(*next);

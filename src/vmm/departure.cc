@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <sstream>
 
 #include "os/fd.h"
@@ -62,6 +63,13 @@ fs::path Departure::folder_beside(const fs::path& socket) { return path_beside(s
 
 Result<std::optional<Departure>> Departure::read(const fs::path& folder, const std::string& vm) {
   return PF_TRY(read_text(folder / vm)).transform(parse);
+}
+
+uint64_t Departure::move_of(const fs::path& socket, const std::string& vm) {
+  uint64_t id = 0;
+  if (const std::optional<Departure> left = read(folder_beside(socket), vm).value_or(std::nullopt))
+    std::from_chars(left->move.data(), left->move.data() + left->move.size(), id, 16);
+  return id;
 }
 
 }  // namespace pageferry::vmm

@@ -42,6 +42,8 @@ struct Departure {
   // Returns nothing only if there is no such record.
   static Result<std::optional<Departure>> read(const std::filesystem::path& folder,
                                                const std::string& vm);
+  // The id of the move in the record beside that socket, or 0.
+  static uint64_t move_of(const std::filesystem::path& socket, const std::string& vm);
 };
 
 }  // namespace pageferry::vmm

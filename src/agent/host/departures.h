@@ -31,7 +31,8 @@ class Departures {
   void note_no_fence(const std::string& vm, const std::optional<std::string>& move);
   // Another host is about to boot the VM. This leaves any record alone.
   void note_lead(const std::string& vm, const Departure& lead);
-  // A former destination of that move has taken the VM over.
+  // A former destination of that move has taken the VM over, or a host is about to boot it that has
+  // found this record to lead in a circle.
   void redirect(const std::string& vm, const std::string& move, const std::string& peer,
                 const std::string& address);
   // A boot has been refused for this record. A supervisor that kept

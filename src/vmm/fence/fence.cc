@@ -139,10 +139,10 @@ void Fence::probe() {
   sum_up_troubles();
 }
 
-bool Fence::has_missed_last_run() {
+bool Fence::has_missed_last_run(uint64_t move) {
   ScopedLock lock(mutex_);
-  return std::ranges::none_of(places_, [](const Place& place) {
-    return place.shows_last_run && place.trouble.empty() &&
+  return std::ranges::none_of(places_, [&](const Place& place) {
+    return place.last_seen.shows_last_run(vm_, move) && place.trouble.empty() &&
            place.file.kind() != Kind::kBackingImage;
   });
 }
@@ -281,6 +281,16 @@ void Fence::let_go() {
   ScopedLock lock(mutex_);
   if (state_ == State::kTaken) state_ = State::kStopped;
   unlock_unheld();
+}
+
+// Without this, the mark would look as if the VM had gone to a host that has no fence.
+void Fence::handle_resumed() {
+  ScopedLock lock(mutex_);
+  if (state_ != State::kTaken) return;
+  std::ignore = at_each_place([this](Place& place) -> Result<> {
+    if (!place.names_copy || place.entry.digest() == 0) return {};
+    return update(place, Purpose::kPause, [this](Mark& mark) { mark.note_stopped(vm_); });
+  });
 }
 
 bool Fence::is_taken() {
@@ -545,7 +555,7 @@ Result<> Fence::learn(Place& place, const Mark& mark) const {
     place.stale_on.reset();
   }
   place.names_copy = place.entry.is_in(mark);
-  place.shows_last_run = mark.shows_last_run(vm_);
+  place.last_seen = mark;
   place.copies_below = mark.find_below(vm_, place.entry.digest());
   return check_fresh(place);
 }

@@ -48,8 +48,9 @@ class Fence {
   // Takes such a look.
   void probe();
 
-  // Whether no mark showed the VM's last run, as of the latest check() or take().
-  bool has_missed_last_run();
+  // Whether no mark showed the last run of a VM that has left this host by that move, as of the
+  // latest check() or take().
+  bool has_missed_last_run(uint64_t move);
 
   // Call it before a save, a load and a resume. It does not wait.
   void set_move(const Move& move) { move_.store(move); }
@@ -84,6 +85,8 @@ class Fence {
   Result<> take();
   void let_go();
   bool is_taken();
+  // Call it before let_go(), if a move has left the VM to this VMM. It may not have started it.
+  void handle_resumed();
   // This copy will never start. It does not wait, and ends the waits of take() and handle_start().
   void give_up() { is_given_up_ = true; }
   // take(), without that wait, and then makes every other copy stale. Call it no sooner than it
@@ -118,10 +121,10 @@ class Fence {
     Fd reservation;
     ino_t inode = 0;
     std::optional<Mark> probed;  // Of an image, once those below it had been read.
+    Mark last_seen;
     bool names_copy = false;
     bool owes_flush = false;
     bool is_lent = false;
-    bool shows_last_run = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;

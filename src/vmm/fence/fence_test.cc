@@ -327,14 +327,25 @@ TEST_P(FenceTest, AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone) {
 }
 
 TEST_P(FenceTest, ABootKnowsWhetherTheMarkHasSeenTheLastRun) {
-  auto has_missed_it = [&] {
+  auto has_missed_it = [&](uint64_t move = kOneId) {
     Vmm fresh = vmm();
-    return !fresh->take() || fresh->has_missed_last_run();
+    return !fresh->take() || fresh->has_missed_last_run(move);
   };
-  pause(boot(), "state");
+  Vmm source = boot();
+  source->set_move({kOneId});
+  pause(source, "state");
   EXPECT_TRUE(has_missed_it());
-  ASSERT_TRUE(load("state")->start());
+  Vmm stopped = load("state");
+  EXPECT_TRUE(has_missed_it());
+  ASSERT_TRUE(stopped->take());
+  stopped->handle_resumed();
+  stopped->let_go();
   EXPECT_FALSE(has_missed_it());
+  pause(stopped, "next");
+  EXPECT_TRUE(has_missed_it());
+  ASSERT_TRUE(load("next")->start());
+  EXPECT_FALSE(has_missed_it());
+  EXPECT_TRUE(has_missed_it(kAnotherId));
 }
 
 TEST_P(FenceTest, ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader) {

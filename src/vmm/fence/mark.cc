@@ -124,12 +124,17 @@ bool Mark::shows_run_since(uint32_t vm, const Mark& earlier) const {
          only_copies().has_gained(vm, earlier);
 }
 
-bool Mark::shows_last_run(uint32_t vm) const {
-  auto awaits_run = [&](const Entry& one) {
-    return one.vm == vm && is_saved(one) && one.is_stale == 0;
-  };
-  const Mark copies = only_copies();
-  return copies.latest(vm) != nullptr && std::ranges::none_of(entries_, awaits_run);
+// The library of 17adea34 names no moves.
+bool Mark::shows_last_run(uint32_t vm, uint64_t move) const {
+  bool has_stopped_since = false;
+  bool names_move = false;
+  for (const Entry& one : entries_) {
+    has_stopped_since |= one.vm == vm && one.copy.digest == Copy::kStopped;
+    if (one.vm != vm || !is_saved(one)) continue;
+    if (one.is_stale == 0 && !has_stopped_since) return false;
+    names_move |= one.is_of(move) || serial_of(one) == 0;
+  }
+  return names_move;
 }
 
 bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {
@@ -189,6 +194,12 @@ void Mark::note_loan(uint32_t vm) {
   const Copy loan{.digest = Copy::kLentLock};
   if (find(vm, loan) == nullptr) note(vm, {draw_number(0, {}), loan.digest});
   entries_[index_of(vm, loan)].is_stale = 0;
+}
+
+void Mark::note_stopped(uint32_t vm) {
+  const Copy entry{draw_number(0, {}), Copy::kStopped};
+  note(vm, entry);
+  entries_[index_of(vm, entry)].is_stale = 1;
 }
 
 void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {

@@ -20,6 +20,8 @@ struct Copy {
   static constexpr uint64_t kLentLock = 4;
   // In the lowest bits, of an entry that is no copy: see Mark::note_below().
   static constexpr uint64_t kBelow = 6;
+  // No copy either: see Mark::note_stopped().
+  static constexpr uint64_t kStopped = 8;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
@@ -69,8 +71,8 @@ class Mark {
   // The same for a copy's entry, or the latest of those has become stale: a run under 17adea34 adds
   // none.
   bool shows_run_since(uint32_t vm, const Mark& earlier) const;
-  // Whether the VM has run since its last saved pause, by a VMM that keeps this mark.
-  bool shows_last_run(uint32_t vm) const;
+  // Whether it saw the VM leave by that move, and every VMM that has had it since keeps this mark.
+  bool shows_last_run(uint32_t vm, uint64_t move) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
   bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
   // What is left without the entries that tell of no run or pause.
@@ -88,6 +90,8 @@ class Mark {
   void note(uint32_t vm, Copy copy);
   // Adds the VM's one entry for Copy::kLentLock, or makes it fresh again.
   void note_loan(uint32_t vm);
+  // The VM has come to a VMM that keeps this mark, and has not run there. It makes nothing stale.
+  void note_stopped(uint32_t vm);
   // The sum of count_copies() over the backing images, as the state with that digest was saved.
   void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
   // `number` is that of the one copy of the VM to be spared, or 0.

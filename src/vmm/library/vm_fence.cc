@@ -74,8 +74,8 @@ Result<int> VmFence::why_none() {
   return answer_.get();
 }
 
-bool VmFence::has_missed_last_run() {
-  return fence_ ? fence_->has_missed_last_run()
+bool VmFence::has_missed_last_run(uint64_t move) {
+  return fence_ ? fence_->has_missed_last_run(move)
                 : (options_.flags & PAGEFERRY_FENCE_MISSED_A_RUN) != 0;
 }
 

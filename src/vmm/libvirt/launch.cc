@@ -31,6 +31,13 @@ Result<> exec_without_proxy(std::vector<std::string> command, std::string_view w
 
 }  // namespace
 
+Result<> check_has_not_left(const DomainCommand& domain) {
+  const vmm::Boot boot{
+      .socket = qemu::usual_vmm_socket(), .vm = domain.name, .ticket = {domain.ticket}};
+  PF_TRY(vmm::check_not_handed_over(boot.socket, boot.vm));
+  return vmm::ask_if_it_has_left(boot);
+}
+
 Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::path& adapter) {
   std::optional<DomainCommand> domain = read_command(command);
   // libvirt's probes have no UUID.
@@ -38,12 +45,7 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   // libvirt has listed the domain by now.
   PF_TRY(reboot_notice::check_none(qemu::usual_vmm_socket()));
   if (!domain) return exec_without_proxy(std::move(command), "its monitor was not found");
-  if (!domain->incoming) {
-    const vmm::Boot boot{
-        .socket = qemu::usual_vmm_socket(), .vm = domain->name, .ticket = {domain->ticket}};
-    PF_TRY(vmm::check_not_handed_over(boot.socket, boot.vm));
-    PF_TRY(vmm::ask_if_it_has_left(boot));
-  }
+  if (!domain->incoming) PF_TRY(check_has_not_left(*domain));
   if (Result<> found = qemu::check_adapter(adapter); !found) {
     return exec_without_proxy(std::move(command), found.error().message);
   }

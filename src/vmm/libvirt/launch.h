@@ -16,6 +16,9 @@ struct Orders {
   int adapter_monitor = -1;
 };
 
+// For a domain that is booted or restored. It may wait for another host, for a few seconds.
+Result<> check_has_not_left(const DomainCommand& domain);
+
 // Replaces this process with `command`, with the adapter in it if that starts a domain. It returns
 // only on failure.
 Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::path& adapter);
