@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from fleets import ROLLOUT, patch, start_fleet, status
-from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -34,7 +33,6 @@ def test_later_endings_do_not_hide_a_loss(rig):
     assert drain.returncode == 13 and "db was LOST" in drain.stdout
 
 
-@known_issue("a move between hosts in service has no claim")
 def test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts(rig):
     plane, a, b, *_ = start_fleet(rig, dict(a=["db"], b=["web"], c=[], d=[], e=[]))
     plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
@@ -44,13 +42,12 @@ def test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts(rig):
     plane.await_hosts(3)
     for name in "ab":
         plane.ask("uncordon", name, "--dead")
-    with the_known_issue():
-        assert status(plane)["rollout"]["state"] == "STATE_PAUSED"
+    assert status(plane)["rollout"]["state"] == "STATE_PAUSED"
 
 
 def near_a_rollouts_end(rig):
-    """A move by hand is under way between two patched hosts. Returns its source, and the last."""
-    plane, a, b, last = start_fleet(rig, dict(a=[], b=[], c=[]))
+    """A move by hand is under way between two patched hosts. Returns its source."""
+    plane, a, b, _ = start_fleet(rig, dict(a=[], b=[], c=[]))
     plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
     patch(a), patch(b)
     wait_until(lambda: plane.hosts()["b"]["state"] == "STATE_READY", "its return", every=0.2)
@@ -59,7 +56,7 @@ def near_a_rollouts_end(rig):
     a.host.migrate("db", b.host, precopy_passes=0, max_rate_gbit=0.001)
     wait_until(b.vmms.needed, "postcopy")
     plane.ask("cordon", "b"), plane.ask("uncordon", "b")  # So it has reported since.
-    return plane, a, last
+    return plane, a
 
 
 def final_state(plane):
@@ -67,14 +64,11 @@ def final_state(plane):
     return status(plane)["rollout"]["state"]
 
 
-@known_issue("nothing claims a move whose source is heard, and has forgotten it")
 def test_a_rollout_pauses_for_a_vm_whose_source_returns_with_an_empty_disk(rig):
-    plane, a, last = near_a_rollouts_end(rig)
+    plane, a = near_a_rollouts_end(rig)
     a.host.kill()
     shutil.rmtree(a.host.config["state_dir"])
     a.reboot()
     plane.ask("cordon", "a"), plane.ask("uncordon", "a")
-    patch(last)
-    state = final_state(plane)
-    with the_known_issue():
-        assert state == "STATE_PAUSED"
+    plane.ask("cordon", "c")  # So the rollout would end.
+    assert final_state(plane) == "STATE_PAUSED"

@@ -138,43 +138,52 @@ void Cell::ask_destinations_of(const std::string& from) {
   }
 }
 
-// A drain also answers for a VM that somebody else has begun to move.
+// A drain answers for whatever leaves its host. Any other move can lose its VM from the handover on,
+// which it may have reached if neither of its hosts is heard.
 void Cell::claim_moves_of_others() {
-  for (const auto& [name, mark] : intent_.marks()) {
-    const Host* host = is_out(mark) ? find_host(name) : nullptr;
-    if (host == nullptr || !host->present) continue;
-    for (const auto& [vm, move] : host->leaving) {
-      if (move.stage == Move::Stage::kUnderWay) claim_if_new(*host, move);
-    }
-  }
-}
-
-// A move from a host in service has had no claim. Its destination still tells of it.
-void Cell::claim_moves_from_silent(const std::string& name) {
-  const Host unheard{.name = name};
-  const Host& from = hosts_.contains(name) ? hosts_.at(name) : unheard;
-  if (from.present) return;
-  for (const auto& [peer, to] : hosts_) {
-    for (const v1::Migration& m : to.migrations) {
-      if (!to.present || m.role() != v1::ROLE_DESTINATION || m.peer() != name ||
-          std::ranges::count(from.ended, digest_of(m), &Ended::digest) > 0)
+  for (const auto& [name, host] : hosts_) {
+    for (const v1::Migration& m : host.migrations) {
+      if (m.role() != v1::ROLE_SOURCE) {
+        if (m.phase() == v1::PHASE_POSTCOPY && !is_called_dead(intent_, m.peer()))
+          claim_from_silent(host, m);
         continue;
-      auto is_its = [&](const v1::Claim& one) {
-        return one.from() == name && one.vm().name() == m.vm();
-      };
-      if (std::ranges::none_of(intent_.claims(), is_its) &&
-          claim_if_new(from, {vm_of(guess_vm(m), policy_), peer}))
-        intent_.mutable_claims()->rbegin()->set_move(digest_of(m));
+      }
+      auto move = host.leaving.find(m.vm());
+      if (move == host.leaving.end() || move->second.stage != Move::Stage::kUnderWay) continue;
+      const Host* to = find_host(m.peer());
+      bool is_watched = host.present ? !is_out(mark_of(intent_, name)) : to && to->present;
+      if (!is_watched || m.phase() >= v1::PHASE_HANDOVER) claim_if_new(host, move->second, m);
     }
   }
 }
 
-bool Cell::claim_if_new(const Host& from, const Move& move) {
+// For a move that its destination tells of. One host cannot take all claims in others' names.
+void Cell::claim_from_silent(const Host& to, const v1::Migration& m) {
+  if (!to.present || m.role() != v1::ROLE_DESTINATION || !intent_.hosts().contains(m.peer()) ||
+      find_present(m.peer()))
+    return;
+  const Host unheard{.name = m.peer()};
+  const Host& from = hosts_.contains(m.peer()) ? hosts_.at(m.peer()) : unheard;
+  auto is_its = [&](const v1::Claim& one) {
+    return one.from() == from.name && one.vm().name() == m.vm();
+  };
+  if (std::ranges::none_of(intent_.claims(), is_its) &&
+      std::ranges::count(from.ended, digest_of(m), &Ended::digest) == 0 &&
+      std::ranges::count(intent_.claims(), to.name, &v1::Claim::to) < kMostClaimsOfOthers)
+    claim_if_new(from, {vm_of(guess_vm(m), policy_), to.name}, m);
+}
+
+void Cell::claim_if_new(const Host& from, const Move& move, const v1::Migration& m) {
   if (find_claim(from.name, move.vm.name, move.to) != nullptr || !has_room_for_a_claim() ||
       std::ranges::count(intent_.claims(), from.name, &v1::Claim::from) >= kMostClaimsOfOthers)
-    return false;
+    return;
   add_claim(from, move);
-  return true;
+  if (m.id().empty()) return;
+  v1::Claim& claim = *intent_.mutable_claims()->rbegin();
+  claim.set_move(digest_of(m));
+  // Its destination may have called it completed already.
+  auto& earlier = *claim.mutable_earlier();
+  earlier.erase(std::remove(earlier.begin(), earlier.end(), claim.move()), earlier.end());
 }
 
 // An operator or QEMU may have called it by another name.
@@ -242,13 +251,11 @@ void Cell::settle_for_dead_source(const v1::Claim& claim) {
   if (find_receiver(claim) != nullptr) return settle(claim);
   const Host* from = find_host(claim.from());
   if (from != nullptr && from->explained.contains(claim.vm().name())) return;
-  auto& counted = *intent_.mutable_counted_losses();
-  auto is_it = [&](uint32_t one) { return one == claim.move() || one == ~claim.move(); };
   if (claim.has_move() &&
-      (lists_move(claim.from(), claim.move()) || std::ranges::any_of(counted, is_it)))
+      (lists_move(claim.from(), claim.move()) || was_counted_as_lost(claim.move())))
     return;
   judge(Host(), unknown_ending(claim), claim.from(), claim.to());
-  if (claim.has_move() && counts_moves()) counted.Add(~claim.move());
+  if (claim.has_move() && counts_moves()) intent_.add_counted_losses(~claim.move());
 }
 
 // The VMs that were on their way from it, and are not known to run.
@@ -320,7 +327,7 @@ void Cell::tend_the_dead() {
   }
 }
 
-// A move from a host that is in service has no claim, so this goes by its source's word.
+// This and the next go by one host's word, so they also do for a move that has no claim.
 bool Cell::has_lost_its_destination(const v1::Migration& departure) const {
   const Host* to = find_host(departure.peer());
   if (is_disowned(departure, to)) return true;
@@ -329,6 +336,18 @@ bool Cell::has_lost_its_destination(const v1::Migration& departure) const {
     bool is_its = name == departure.peer() || (dead && !to && dead->answers_to(departure.peer()));
     return is_its && depends_on_destination(departure, dead);
   });
+}
+
+bool Cell::has_lost_its_source(const v1::Migration& arrival) const {
+  if (arrival.role() != v1::ROLE_DESTINATION || arrival.phase() != v1::PHASE_POSTCOPY ||
+      arrival.waiting_for().empty())
+    return false;
+  const Host* from = find_host(arrival.peer());
+  if (from != nullptr && std::ranges::count(from->ended, digest_of(arrival), &Ended::digest) > 0)
+    return false;
+  return is_called_dead(intent_, arrival.peer()) ||
+         (from != nullptr && from->is_up_to_date() && !from->may_have_unseen_vms() &&
+          !from->leaving.contains(arrival.vm()));
 }
 
 void Cell::tend_claims() {

@@ -610,6 +610,139 @@ TEST_F(Fate, AVmThatHasGoneWithASourceInServiceIsNamedToo) {
   }
 }
 
+// "db" is moved by hand, and a rollout waits only for "e".
+class MoveByHand : public Fate {
+ protected:
+  void reach(v1::Phase phase) {
+    hosts_.clear();
+    store_.Clear();
+    cell_.reset();
+    for (const char* host : {"a", "b", "c", "d", "e"}) add_host(host, 100);
+    v1::Vm& vm = boot("a");
+    elect();
+    for (const char* host : {"a", "b", "c", "d"}) ASSERT_TRUE(cell_->cordon(host));
+    move_.set_id("by hand");
+    move_.set_vm("db");
+    move_.set_role(v1::ROLE_SOURCE);
+    move_.set_phase(phase);
+    move_.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+    move_ = move_by_hand("b", vm);
+    show_arriving();
+    start_plain_rollout();
+  }
+
+  void lose_power(const std::string& host) {
+    hosts_[host].report.mutable_facts()->set_boot_id("second");
+    crash(host);
+    hosts_[host].silent = true;
+    if (host == "a" && !hosts_["b"].report.migrations().empty())
+      migration("b", "db").set_waiting_for("the agent on a");
+    pass(5s);
+  }
+
+  v1::Rollout::State end_rollout() {
+    EXPECT_TRUE(cell_->cordon("e"));
+    pass();
+    return cell_->show_rollout().rollout().state();
+  }
+};
+
+TEST_F(MoveByHand, ThatHasGoneWithBothHostsPausesARollout) {
+  for (int kind = 0; kind < 16; ++kind) {
+    // Neither host is heard while precopy ends.
+    reach(kind & 1 ? v1::PHASE_PRECOPY : v1::PHASE_POSTCOPY);
+    lose_power("b"), lose_power("a");
+    if (kind & 2) elect();
+    if (kind & 4) {
+      EXPECT_EQ(cell_->uncordon("a", /*dead=*/true).value().losses_size(), 1) << kind;
+      ASSERT_TRUE(cell_->cordon("a"));
+    }
+    if (kind & 8) restart_agent("a");
+    pass();
+    EXPECT_EQ(end_rollout(), v1::Rollout::STATE_PAUSED) << kind;
+    ASSERT_TRUE(cell_->resume_rollout());
+    EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE) << kind;
+  }
+}
+
+TEST_F(MoveByHand, ThatItsSourceHasForgottenPausesARolloutOnce) {
+  for (bool was_seen : {true, false}) {
+    reach(was_seen ? v1::PHASE_POSTCOPY : v1::PHASE_PRECOPY);
+    lose_power("a");
+    migration("b", "db").set_phase(v1::PHASE_POSTCOPY);
+    restart_agent("a");
+    pass();
+    EXPECT_THAT(cell_->show_rollout().rollout().paused_because(), testing::HasSubstr("db from a"));
+    ASSERT_TRUE(cell_->resume_rollout());
+    EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE);
+  }
+}
+
+TEST_F(MoveByHand, FailsALaterDrainOnceItsDestinationIsBackWithoutIt) {
+  reach(v1::PHASE_POSTCOPY);
+  lose_power("a"), lose_power("b");
+  drain("a");
+  pass(2min);
+  hosts_["a"].ended.emplace_back(move_).set_outcome(v1::OUTCOME_UNKNOWN);
+  restart_agent("a");
+  pass();
+  EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINING);
+  restart_agent("b");
+  EXPECT_EQ(losses(), 1);
+}
+
+TEST_F(MoveByHand, ThatIsStillInPrecopyPausesNoRollout) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  pass(5s);
+  EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(MoveByHand, ThatANewPlannerKnowsOnlyFromItsDestinationIsNotTakenForAnEarlierOne) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  migration("b", "db").set_phase(v1::PHASE_POSTCOPY);
+  v1::Migration& earlier = hosts_["a"].ended.emplace_back(move_);
+  earlier.set_id("earlier");
+  earlier.set_started_unix_ms(1);
+  earlier.set_outcome(v1::OUTCOME_LOST);
+  elect();
+  drain("a");
+  restart_agent("a");
+  pass();
+  hosts_["b"].report.clear_migrations();
+  end_move("a", "db");
+  EXPECT_EQ(losses(), 0);
+  EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINED);
+}
+
+// The claim used to note an empty boot id, so the source seemed to have rebooted.
+TEST_F(MoveByHand, ThatFailsIsNoLossThoughItsSourceWasUnheardWhenItWasClaimed) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  migration("b", "db").set_phase(v1::PHASE_POSTCOPY);
+  elect();
+  drain("a");
+  ASSERT_EQ(cell_->intent().claims_size(), 1);
+  restart_agent("a");
+  pass();
+  hosts_["b"].report.clear_migrations();
+  hosts_["b"].report.clear_vms();
+  end_move("a", "db", v1::OUTCOME_FAILED);
+  EXPECT_EQ(losses(), 0);
+}
+
+TEST_F(MoveByHand, ThatHasArrivedIsSafeThoughItsSourceToldOfPostcopyLast) {
+  reach(v1::PHASE_PRECOPY);
+  migration("a", "db").set_phase(v1::PHASE_POSTCOPY);
+  migration("b", "db").set_outcome(v1::OUTCOME_COMPLETED);
+  pass();
+  lose_power("a");
+  EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE);
+  pass(1min);
+  EXPECT_TRUE(cell_->intent().claims().empty());
+}
+
 TEST_F(Fate, ACordonDoesNotWaitForAMoveWhoseSourceIsSilent) {
   begin();
   migration("a", "db").set_phase(v1::PHASE_PREPARE);
