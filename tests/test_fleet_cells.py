@@ -6,9 +6,10 @@ import signal
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL, ROLLOUT, start_fleet
-from rig import wait_until
+from fleets import CELL, ROLLOUT, happens, start_fleet
+from rig import shortage, wait_until
 from rig.process import Process
+from test_shortage import unsanitized
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
@@ -56,3 +57,15 @@ def test_a_standby_takes_over_from_a_planner_that_most_witnesses_cannot_reach(ri
     wait_until(standby.is_active, "it to take over", every=0.2)
     plane.ask("cordon", "a")
     wait_until(lambda: not active.is_active(), "the other to leave", every=0.2)
+
+
+@unsanitized
+def test_an_agent_that_can_start_no_thread_goes_on_reporting(rig):
+    plane, a = start_fleet(rig, dict(a=[]))
+    a.host.kill()
+    shortage.confine(a.host)
+    a.host.start()
+    plane.ask("cordon", "a")
+    with shortage.threads(a.host.process):
+        # It asks the other planner at least every 10 s.
+        assert not happens(lambda: plane.hosts()["a"]["silent"], 14)

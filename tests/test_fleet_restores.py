@@ -1,5 +1,7 @@
 """A cell after a restore of etcd, or a repair of its hosts' disks."""
 
+import re
+
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
@@ -123,6 +125,44 @@ def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member
     cordon = plane.cli("cordon", "a", file=only_the_other)
     assert cordon.returncode == 0, cordon.stderr
     assert "cordoned" in refusal(a)
+
+
+def test_a_cordon_outlives_a_planner_that_has_stayed_in_office_with_the_old_members(rig):
+    plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
+    (kept, _, last), (old, new) = plane.etcd, plane.planners[CELL]
+    a = Machine(rig, "a", CELL, "a", [old.address, new.address], "64MiB")
+    plane.await_hosts(1)
+    snapshot = save(rig, last)
+    old.kill(), new.kill(), last.kill()
+    last.restore(snapshot, alone=True)
+    last.start()
+    road = SlowToConnect(kept.address, 2379)
+    road.is_cut = True
+
+    def start(planner, *members):
+        settings, seen = planner.config_file.read_text(), len(planner.events())
+        planner.config_file.write_text(re.sub(r"(members = ).*", rf"\1{[*members]}", settings))
+        planner.start()
+        a.host.config["fleet.planners"] = [planner.address]
+        a.restart_agent()
+        wait_until(lambda: planner.events()[seen:] and planner.is_active(), "office", every=0.2)
+
+    start(old, *[it.address for it in plane.etcd[:2]])
+    plane.ask("uncordon", "a")
+    start(new, last.address, road.address)
+    only_new = rig.directory / "new.toml"
+    only_new.write_text(plane.operator_file.read_text().replace(f'"{CELL}={old.address}", ', ""))
+    assert plane.cli("cordon", "a", file=only_new).returncode == 0
+
+    road.is_cut = False
+    wait_until(lambda: "etcd is split" in str(new.events()), "it to see both", every=0.2)
+    assert not happens(lambda: not new.is_active(), 15)
+
+    new.kill()
+    a.host.config["fleet.planners"] = [old.address]
+    a.restart_agent()
+    wait_until(lambda: not plane.hosts()["a"]["silent"], "its call", every=0.2)
+    assert plane.hosts()["a"]["cordoned"]
 
 
 def test_a_lost_cordon_stops_the_cell_though_etcd_takes_no_write_just_then(rig):

@@ -1,7 +1,9 @@
 #include "agent/membership/rival_watch.h"
 
 #include <algorithm>
+#include <condition_variable>
 
+#include "base/mutex.h"
 #include "os/wait.h"
 #include "pageferry/v1/fleet.grpc.pb.h"
 
@@ -19,17 +21,55 @@ std::pair<bool, int64_t> rank_of(const v1::Office& office) {
 
 }  // namespace
 
-RivalWatch::~RivalWatch() {
-  if (call_) call_->TryCancel();
-}
+// It needs no thread of its own, since the agent may be unable to start one.
+class RivalWatch::Question final : public grpc::ClientUnaryReactor {
+ public:
+  explicit Question(const std::shared_ptr<grpc::Channel>& planner)
+      : stub_(v1::Hosts::NewStub(planner)) {
+    context_.set_deadline(std::chrono::system_clock::now() + kPatience);
+    stub_->async()->GetOffice(&context_, &request_, &reply_, this);
+    StartCall();
+  }
+
+  ~Question() override {
+    context_.TryCancel();
+    ScopedLock lock(mutex_);
+    ended_.wait(lock, [&]() PF_REQUIRES(mutex_) { return answer_.has_value(); });
+  }
+
+  // A planner that has not answered in time counts as out of office.
+  std::optional<v1::Office> answer() {
+    ScopedLock lock(mutex_);
+    return answer_;
+  }
+
+ private:
+  void OnDone(const grpc::Status& status) override {
+    ScopedLock lock(mutex_);
+    answer_ = status.ok() ? reply_ : v1::Office();
+    ended_.notify_all();
+  }
+
+  std::unique_ptr<v1::Hosts::Stub> stub_;
+  grpc::ClientContext context_;
+  v1::CellRef request_;
+  v1::Office reply_;
+
+  CheckedMutex mutex_;
+  std::condition_variable ended_;
+  std::optional<v1::Office> answer_ PF_GUARDED_BY(mutex_);
+};
+
+RivalWatch::RivalWatch() = default;
+RivalWatch::~RivalWatch() = default;
 
 std::optional<size_t> RivalWatch::look(std::span<const std::shared_ptr<grpc::Channel>> planners,
                                        size_t attended, const v1::Office& office) {
-  if (answer_.valid()) {
-    if (answer_.wait_for(0s) != std::future_status::ready) return std::nullopt;
-    if (v1::Office rival = answer_.get();
-        rival.since_unix_ms() != 0 && rank_of(rival) < rank_of(office))
-      return asked_;
+  if (question_) {
+    const std::optional<v1::Office> rival = question_->answer();
+    if (!rival) return std::nullopt;
+    question_.reset();
+    if (rival->since_unix_ms() != 0 && rank_of(*rival) < rank_of(office)) return asked_;
   }
   if (planners.size() < 2 || office.since_unix_ms() == 0 || now() < next_question_)
     return std::nullopt;
@@ -37,13 +77,7 @@ std::optional<size_t> RivalWatch::look(std::span<const std::shared_ptr<grpc::Cha
   next_question_ = now() + rest_;
   asked_ = (asked_ + 1) % planners.size();
   if (asked_ == attended) asked_ = (asked_ + 1) % planners.size();
-  call_ = std::make_unique<grpc::ClientContext>();
-  call_->set_deadline(std::chrono::system_clock::now() + kPatience);
-  answer_ = std::async(std::launch::async, [call = call_.get(), planner = planners[asked_]] {
-    v1::Office rival;
-    bool has_answered = v1::Hosts::NewStub(planner)->GetOffice(call, {}, &rival).ok();
-    return has_answered ? rival : v1::Office();
-  });
+  question_ = std::make_unique<Question>(planners[asked_]);
   return std::nullopt;
 }
 

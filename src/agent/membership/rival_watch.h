@@ -2,7 +2,6 @@
 
 #include <grpcpp/grpcpp.h>
 
-#include <future>
 #include <memory>
 #include <optional>
 #include <span>
@@ -17,6 +16,7 @@ namespace pageferry {
 // witnesses, or else was elected first. The other can then confirm and grant nothing.
 class RivalWatch {
  public:
+  RivalWatch();
   ~RivalWatch();
 
   // Returns which of `planners` to attend instead, if any. `office` is that of the one
@@ -25,11 +25,12 @@ class RivalWatch {
                              size_t attended, const v1::Office& office);
 
  private:
+  class Question;
+
   size_t asked_ = 0;
   Duration rest_{};
   Instant next_question_;
-  std::unique_ptr<grpc::ClientContext> call_;
-  std::future<v1::Office> answer_;
+  std::unique_ptr<Question> question_;
 };
 
 }  // namespace pageferry

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/fleet_timing.h"
+#include "fleet/marks.h"
 #include "pageferry/v1/fleet.pb.h"
 
 namespace pageferry::fleet {
@@ -22,10 +23,15 @@ class Seekers {
     return std::ranges::any_of(calls_, [&](const auto& entry) { return has(entry.first, now); });
   }
 
-  // If so, that planner can confirm nothing, and this one could.
-  bool has_most_of(const v1::Witnesses& witnesses, Instant now) const {
+  // If so, that planner can confirm nothing. This one could, and would serve no fewer hosts.
+  bool has_most_of(const v1::Intent& intent, Instant now) const {
     auto seeks = [&](const std::string& host) { return has(host, now); };
-    return 2 * std::ranges::count_if(witnesses.hosts(), seeks) > witnesses.hosts_size();
+    int lead = 0;
+    for (const auto& [host, member] : intent.hosts()) {
+      lead += seeks(host) ? 1 : is_called_dead(intent, host) ? 0 : -1;
+    }
+    const auto& witnesses = intent.witnesses().hosts();
+    return lead >= 0 && 2 * std::ranges::count_if(witnesses, seeks) > witnesses.size();
   }
 
  private:

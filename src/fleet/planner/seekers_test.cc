@@ -6,21 +6,35 @@ namespace pageferry::fleet {
 namespace {
 
 TEST(Seekers, CountOnlyIfMostWitnessesKeepCalling) {
-  v1::Witnesses witnesses;
-  for (const char* host : {"a", "b", "c", "d"}) witnesses.add_hosts(host);
+  v1::Intent intent;
+  for (const char* host : {"a", "b", "c", "d"}) intent.mutable_witnesses()->add_hosts(host);
   Seekers seekers;
   Instant now;
   auto call_for = [&](Duration time, std::initializer_list<const char*> hosts) {
     for (Instant end = now + time; now < end; now += 1s) {
       for (const char* host : hosts) seekers.note_call(host, now);
     }
-    return seekers.has_most_of(witnesses, now);
+    return seekers.has_most_of(intent, now);
   };
   EXPECT_FALSE(call_for(1min, {"a", "b", "x", "y"}));
   EXPECT_FALSE(call_for(10s, {"a", "b", "c"}));
   EXPECT_TRUE(call_for(10s, {"a", "b", "c"}));
   EXPECT_FALSE(call_for(10s, {"a", "b"}));
   EXPECT_FALSE(call_for(1s, {"a", "b", "c"}));
+}
+
+TEST(Seekers, DoNotCountIfMoreHostsMayAttendTheOtherPlanner) {
+  v1::Intent intent;
+  for (const char* host : {"a", "b", "c"}) intent.mutable_witnesses()->add_hosts(host);
+  for (const char* host : {"a", "b", "c", "d", "e"}) (*intent.mutable_hosts())[host];
+  Seekers seekers;
+  Instant now;
+  for (; now < Instant() + 1min; now += 1s) {
+    for (const char* host : {"a", "b", "stranger"}) seekers.note_call(host, now);
+  }
+  EXPECT_FALSE(seekers.has_most_of(intent, now));
+  intent.add_dead("e");
+  EXPECT_TRUE(seekers.has_most_of(intent, now));
 }
 
 }  // namespace
