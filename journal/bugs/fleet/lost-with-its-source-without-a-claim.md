@@ -1,6 +1,6 @@
 # A VM that went with its source was passed over if its move had no claim
 
-**Partly fixed.** Cost: a drain also names a VM whose source had crashed unheard before the drain began. A rollout pauses once if an agent with a move by hand is merely down as it ends.
+**Fixed.** Cost: a few writes of the intent for each move by hand. A drain waits for a loss from before it while the destination still does. A rollout pauses once if, as it ends, a source is silent in postcopy, or both hosts of a move are: nobody can tell that from a loss.
 
 Found by an independent tester.
 
@@ -8,10 +8,14 @@ Found by an independent tester.
 
 **Cause.** Only moves off a host that is out have claims. Without one, the source's `unknown` was dated by the move's start, which lay before the drain or the rollout. An old disk's records look the same.
 
-**Fix.** The destination tells them apart: it still waits for that move. Such an ending now counts. And a move that a destination shows from a silent host gets a claim when that is called dead, or when a rollout would end without it. A kept VM needs no claim.
+**The first fix** asked the destination: it still waits for that move. So a move that it showed from a silent host got a claim when that was called dead, or when a rollout would end.
+Another tester broke that in four ways, since the destination can be unheard or down too, and a source can return with an empty disk. It also paused a rollout over a move that was only in precopy. And after a failover the claim noted an empty boot id, so a safe drain exited with 13.
 
-**What the fix brought.** After a failover, the claim for an unheard source noted an empty boot id, so that source seemed to have rebooted, and a safe drain exited with 13. It now notes none. Only the tester's own case shows that.
+**Fix.** The claim is stored while the hosts can still tell. A move gets one when either shows it past precopy, or when both fall silent. The rules for a drain's own moves then apply. A destination that waits for a source that is called dead, or has forgotten the move, pauses a rollout at once.
 
-**What stays.** Another tester found that this needs the destination's word. Such a loss is still passed over if that is unheard just then or has gone down too, or if the source returns with an empty disk. The likely cure, a claim for every move that a planner sees in postcopy, was not tried.
+**What was weighed.** A claim from a move's start. Each crash in precopy would then hold a domain's destination from its reboot, and a planner that dies just before would still leave a gap. We had hoped to delete `Host::undated`, but it still serves a move that no planner saw.
 
-**Tests.** `test_a_rollout_pauses_for_a_vm_that_has_gone_with_both_its_hosts` is expected to fail. `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
+**The limit.** If no planner heard either host from precopy on, the move began before the drain or the rollout, and the destination is silent or has forgotten it, the source's record is that of an old disk in every bit. It does not count.
+
+**Tests.** `MoveByHand.*`, [test_unheard_losses.py](../../../tests/test_unheard_losses.py), `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
+One older test had a rollout go on though the destination had come back without the move. It now expects that only if the destination has it.
