@@ -138,8 +138,8 @@ void Cell::ask_destinations_of(const std::string& from) {
   }
 }
 
-// A drain answers for whatever leaves its host. Any other move can lose its VM from the handover on,
-// which it may have reached if neither of its hosts is heard.
+// A drain answers for whatever leaves its host. Any other move can lose its VM from the handover
+// on, which it may have reached if neither of its hosts is heard.
 void Cell::claim_moves_of_others() {
   for (const auto& [name, host] : hosts_) {
     for (const v1::Migration& m : host.migrations) {

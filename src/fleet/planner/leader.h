@@ -95,7 +95,7 @@ class Leader {
   bool dispatcher_has_run_ PF_GUARDED_BY(mutex_) = true;
   std::optional<Cell> cell_ PF_GUARDED_BY(mutex_);
   bool is_superseded_ PF_GUARDED_BY(mutex_) = false;  // That cell's term is about to end.
-  Instant next_refusal_ PF_GUARDED_BY(mutex_);  // When one is next worth a line in the log.
+  Instant next_refusal_ PF_GUARDED_BY(mutex_);        // When one is next worth a line in the log.
   std::string trouble_ PF_GUARDED_BY(mutex_);
   Instant trouble_until_ PF_GUARDED_BY(mutex_);
   Instant lease_expiry_ PF_GUARDED_BY(mutex_);
