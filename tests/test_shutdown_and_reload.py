@@ -6,11 +6,12 @@ import signal
 import time
 
 import pytest
+from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.host import write_toml
 from staging import SMALL, Staged
 from support import ENDLESS, TAKEN, assert_moved, reload
-from test_packaging import await_waiting, shut_down
+from test_packaging import await_waiting, path_with, shut_down
 from test_trust import revoke
 
 pytestmark = pytest.mark.heavy
@@ -51,6 +52,67 @@ def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a
         wait_until(a.migrations, "the VMM to bring the move")
         move.assert_moves()
         assert shutdown.wait() == 0
+
+
+@pytest.mark.parametrize("stage", ["postcopy", "postcopy without an agent"])
+def test_no_timeout_runs_while_a_move_is_known_to_be_past_cancelling(rig, a, b, stage):
+    (run := rig.directory / "run").mkdir()
+    as_unit = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /run && exec "$@"', run]
+    path_with(rig, **{"systemd-notify": 'echo "$*" >>/run/notified'})
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        if stage != "postcopy":
+            a.kill()
+        shutdown = shut_down(rig, a, wrapper=[*as_unit, "env", "NOTIFY_SOCKET=/run/notify"])
+        log = rig.directory / "shutdown.log"
+        if stage != "postcopy":
+            wait_until(lambda: log.read_text().count("cannot reach") > 1, "two rounds")
+            assert not list(run.iterdir())
+            a.start()
+        await_waiting(rig, shutdown)
+        assert (run / "notified").read_text().startswith("EXTEND_TIMEOUT_USEC=")
+        for target in ("poweroff", "reboot"):
+            (file,) = run.glob(f"systemd/system/{target}.target.d/*.conf")
+            assert "JobTimeoutSec=infinity" in file.read_text()
+        move.assert_moves()
+        assert shutdown.wait() == 0
+
+
+def moving_by_itself(rig):
+    """A domain that QEMU's own migration has begun to move, slowly."""
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, beta = cloud.hosts("alpha", "beta")
+    (domain := LoadedDomain(cloud, emulator=NATIVE, memory="private")).boot(alpha)
+    slowly = "--p2p --postcopy --bandwidth 1 --postcopy-bandwidth 1".split()
+    (move := Move(domain, alpha, beta, *slowly)).await_progress()
+    return move
+
+
+def shut_libvirts_host_down(rig, host):
+    return shut_down(rig, host.agent, wrapper=[*host.among_processes, "--mount", "--net"])
+
+
+def test_a_shutdown_waits_for_qemus_own_postcopy_at_either_end(rig):
+    move = moving_by_itself(rig)
+    alpha, beta = hosts = move.source, move.destination
+    alpha.virsh("migrate-postcopy", "db1")
+    for host in hosts:
+        wait_until(lambda: "post-copy" in (host.state("db1") or ""), "postcopy", every=0.2)
+    shutdowns = []
+    for host in hosts:
+        (rig.directory / "shutdown.log").unlink(missing_ok=True)
+        shutdowns.append(shut_libvirts_host_down(rig, host))
+        await_waiting(rig, shutdowns[-1])
+    alpha.virsh("migrate-setspeed", "db1", "10000", "--postcopy")
+    assert [shutdown.wait() for shutdown in shutdowns] == [0, 0]
+    assert move.process.wait() == 0 and beta.state("db1").startswith("running")
+
+
+def test_a_shutdown_cancels_qemus_own_precopy_at_its_source(rig):
+    move = moving_by_itself(rig)
+    assert shut_libvirts_host_down(rig, move.source).wait() == 0
+    assert not move.source.job("db1")["Job type"]
+    assert move.process.wait() != 0 and move.source.state("db1").startswith("running")
 
 
 def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):

@@ -32,6 +32,38 @@ under_way() {
     END { for (id in open) print id, open[id] }'
 }
 
+# The same for libvirt's moves, which QEMU may carry by itself. They go by their domains' names.
+# libvirtd is asked only where its files tell of one, and a move to here cannot be cancelled.
+under_way_in_libvirt() {
+  for file in /run/libvirt/qemu/*.xml; do
+    job=$(grep -so " async='migration [a-z]*" "$file") || continue
+    [ -e "/proc/$(cat "${file%.xml}.pid")/exe" ] || continue
+    domain=$(basename "$file" .xml)
+    uuid=$(sed -n 's|^ *<uuid>\([0-9a-f-]*\)</uuid>$|\1|p;T;q' "$file")
+    case $(LC_ALL=C timeout 10 virsh -c qemu:///system domstate --reason "$uuid"),$job in
+      *"(post-copy)"*) echo "$uuid POSTCOPY $domain" ;;
+      *"(post-copy failed)"* | ,*) echo "$uuid TROUBLE $domain" ;;
+      *out) echo "$uuid PRECOPY $domain" ;;
+    esac
+  done
+}
+
+# A move that is past cancelling may yet end well, however long a cut lasts. So while there is one,
+# neither this unit's timeout runs, nor the one after which systemd turns the host off by force.
+notify=${NOTIFY_SOCKET:-}
+unset NOTIFY_SOCKET
+put_off_timeouts() {
+  [ -n "$notify" ] || return 0
+  NOTIFY_SOCKET=$notify systemd-notify EXTEND_TIMEOUT_USEC=1500000000
+  [ -z "${is_unforced:-}" ] || return 0
+  for target in poweroff reboot soft-reboot; do
+    mkdir -p "/run/systemd/system/$target.target.d"
+    printf '[Unit]\nJobTimeoutSec=infinity\n' >"/run/systemd/system/$target.target.d/10-pageferry.conf"
+  done
+  systemctl daemon-reload && is_unforced=yes
+  echo "To go on, and lose that VM: systemctl kill pageferry-shutdown"
+}
+
 # systemd restarts nothing during a shutdown. So if the agent has gone, one is run here.
 stand_in=
 see_to_an_agent() {
@@ -48,14 +80,22 @@ while :; do
   # While this is there, the agent begins no move. It has to be posted before they are listed.
   [ "$(readlink "$notice")" = "$boot" ] || ln -sfT "$boot" "$notice"
   if moves=$(under_way); then
-    [ -n "$moves" ] || exit 0
-    echo "$moves" | while read -r id phase; do
+    [ -z "$moves" ] || echo "$moves" | while read -r id phase; do
       [ "$phase" != UNATTACHED ] || { echo "A VMM that may be moving is not attached." && continue; }
       echo "Migration $id is in $phase."
       [ "$phase" = PHASE_POSTCOPY ] || pageferry cancel "$id"
     done
-  else
-    see_to_an_agent || exit 0
+  elif see_to_an_agent; then
+    moves=unknown
+  fi
+  domains=$(under_way_in_libvirt)
+  [ -n "$moves$domains" ] || exit 0
+  [ -z "$domains" ] || printf '%s\n' "$domains" | while read -r uuid phase domain; do
+    printf '%s\n' "libvirt's move of $domain is in $phase."
+    [ "$phase" != PRECOPY ] || timeout 10 virsh -q -c qemu:///system domjobabort "$uuid"
+  done
+  if printf '%s\n' "$moves" "$domains" | grep -qE '^[^ ]* (PHASE_)?(HANDOVER|POSTCOPY)'; then
+    put_off_timeouts
   fi
   sleep 1
 done
