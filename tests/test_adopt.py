@@ -4,7 +4,9 @@ import itertools
 import json
 import shlex
 import shutil
+import signal
 import subprocess
+import time
 import tomllib
 import uuid
 from pathlib import Path
@@ -294,6 +296,64 @@ def test_libvirtd_is_not_restarted_under_a_migration(host):
     host.write("/run/libvirt/qemu/db1.xml", "<domstatus/>")
     host.run("pageferry adopt")
     assert "libvirtd" in host.read("/run/restarts") and host.is_adopted()
+
+
+# It has its pid file as libvirtd does, and begins a migration as soon as it is asked to.
+LIBVIRTD = """
+import fcntl, os, signal
+os.chdir("/run/libvirt/qemu")
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+fcntl.lockf(file := open("driver.pid", "w"), fcntl.LOCK_EX)
+print(os.getpid(), file=file, flush=True)
+signal.sigwait([signal.SIGUSR1])
+open("db1.xml", "w").write("<job async='migration out'/>")
+signal.pause()
+"""
+
+
+def start_libvirtd(rig, host):
+    host.run("mkdir -p /run/libvirt/qemu")
+    host.write("/run/libvirt/qemu/driver.pid", "")
+    command = [*host.wrapper, "python3", "-c", LIBVIRTD]
+    daemon = rig.adopt(Process(command, rig.directory / "libvirtd.log"))
+    wait_until(lambda: host.read("/run/libvirt/qemu/driver.pid"), "libvirtd")
+    return daemon
+
+
+@pytest.mark.parametrize("adopt", ["lives", "is killed"])
+def test_no_migration_begins_between_the_look_for_one_and_the_restart(rig, host, adopt):
+    daemon, move = start_libvirtd(rig, host), host.root / "run/libvirt/qemu/db1.xml"
+    slow = '[ "$2" != libvirtd ] || { touch /run/asked; until [ -e /run/go ]; do sleep .1; done; }'
+    host.write("/usr/bin/systemctl", f"#!/bin/sh\n{slow}\n", 0o755)
+    command = [*host.wrapper, rig.programs / "pageferry", "adopt"]
+    adopting = rig.adopt(Process(command, rig.directory / "adopt.log"))
+    try:
+        wait_until((host.root / "run/asked").exists, "the restart")
+        daemon.signal(signal.SIGUSR1)
+        time.sleep(0.5)  # Nothing is to happen.
+        assert not move.exists()
+        if adopt == "is killed":
+            adopting.kill()
+    finally:
+        host.write("/run/go", "")
+    wait_until(move.exists, "a libvirtd that was not restarted to go on")
+
+
+def test_check_tells_of_a_libvirtd_that_was_not_restarted(rig, host, a):
+    def finding():
+        command = shlex.join(map(str, a.cli_command("check", "--json", "--config", a.config_file)))
+        checks = json.loads(host.attempt(command).stdout)["checks"]
+        return next(check for check in checks if check["name"] == "libvirt")
+
+    host.write(QEMU_CONF, 'user = "root"\n')
+    daemon = start_libvirtd(rig, host)
+    assert finding()["level"] == "ok"
+    host.write(QEMU_CONF, 'user = "+0"\n')
+    assert "restart libvirtd" in finding()["remedy"]
+    daemon.kill()
+    assert finding()["level"] == "ok"
+    start_libvirtd(rig, host)
+    assert finding()["level"] == "ok"
 
 
 def test_qemus_user_joins_the_group_that_may_open_the_device(host):

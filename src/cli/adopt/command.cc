@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -18,6 +19,7 @@
 #include "cli/text.h"
 #include "daemon/config_reader.h"
 #include "os/memfd.h"
+#include "os/process.h"
 #include "vmm/qemu/launch.h"
 
 namespace pageferry::cli {
@@ -55,12 +57,24 @@ std::vector<fs::path> files_of_domains(const Options& options, std::string_view 
   return files_in(load_config(options.config).value_or(Config()).libvirt.run_dir, extension);
 }
 
-// libvirtd gives its moves up when it restarts. The agent's go on.
-Result<> check_no_domain_moves(const Options& options) {
+// libvirtd gives its moves up when it restarts. So that none begins after the look for them, it
+// stands still until systemd ends it. A shell lets it go on otherwise, also if we are killed.
+Result<> restart_libvirtd(const Options& options) {
+  std::unique_ptr<FILE, int (*)(FILE*)> waker(nullptr, ::pclose);
+  for (const fs::path& file : files_of_domains(options, ".pid")) {
+    pid_t daemon = file.stem() == "driver" ? PF_TRY(writer_of(file)) : 0;
+    if (daemon == 0) continue;
+    std::string wake = fmt::format("exec setsid -w sh -c 'read _; kill -CONT {}' 2>&-", daemon);
+    waker.reset(::popen(wake.c_str(), "we"));
+    if (!waker || ::kill(daemon, SIGSTOP) != 0) return fail_errno("pausing process {}", daemon);
+  }
   for (const fs::path& file : files_of_domains(options, ".xml")) {
-    if (read_text(file).value_or("").contains(" async='migration "))
+    if (PF_TRY(read_text(file)).contains(" async='migration "))
       return fail(kRefused, "that would end the migration of {}", file.stem().native());
   }
+  PF_TRY(output_of("systemctl try-restart libvirtd"));
+  if (::access("/run/libvirt/virtqemud-sock", F_OK) == 0)
+    PF_TRY(output_of("systemctl try-restart virtqemud"));
   return {};
 }
 
@@ -79,10 +93,11 @@ Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::stri
   }
   if (has_systemd && (!steps.empty() || ::access(due.c_str(), F_OK) == 0)) {
     steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=, &options]() -> Result<> {
-      if (unit == "libvirtd") PF_TRY(check_no_domain_moves(options));
-      PF_TRY(output_of("systemctl try-restart " + unit));
-      if (unit == "libvirtd" && ::access("/run/libvirt/virtqemud-sock", F_OK) == 0)
-        PF_TRY(output_of("systemctl try-restart virtqemud"));
+      if (unit == "libvirtd") {
+        PF_TRY(restart_libvirtd(options));
+      } else {
+        PF_TRY(output_of("systemctl try-restart " + unit));
+      }
       return remove_file(due);
     });
   }
