@@ -108,7 +108,9 @@ groups:
           summary: The agent on {{ $labels.instance }} mapped a page twice, which is a bug.
 
       - alert: PageferryVmRunsTwice
-        expr: pageferry_double_runs_total > 0
+        expr: >
+          pageferry_double_runs_total > 0
+          or max without (id, vm, peer, role) (pageferry_migration_runs_twice)
         labels: {severity: critical}
         annotations:
           summary: A VM that stayed on {{ $labels.instance }} was also taken over elsewhere.

@@ -195,14 +195,17 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'pageferry_double_runs_total{instance="a"}', values: 0 1}
+      - {series: 'pageferry_double_runs_total{instance="a"}', values: 0 1 0 0}
+      - {series: 'pageferry_migration_runs_twice{instance="a", id="1"}', values: _ 1 1 stale}
     alert_rule_test:
       - {alertname: PageferryVmRunsTwice, eval_time: 0m}
       - alertname: PageferryVmRunsTwice
         eval_time: 1m
-        exp_alerts:
+        exp_alerts: &runs_twice
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "A VM that stayed on a was also taken over elsewhere."}
+      - {alertname: PageferryVmRunsTwice, eval_time: 2m, exp_alerts: *runs_twice}
+      - {alertname: PageferryVmRunsTwice, eval_time: 3m}
 
   - interval: 1m
     input_series:

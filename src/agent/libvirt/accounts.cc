@@ -139,6 +139,24 @@ std::vector<v1::Migration> LibvirtControl::count_endings() {
   return others;
 }
 
+std::vector<v1::Migration> LibvirtControl::frozen() {
+  Accounts all = gather_with_present_state();
+  std::vector<v1::Migration> moves;
+  for (const Account& move : all) {
+    const v1::Migration& status = move.status;
+    auto has_yet_to_start = [&] {
+      const int64_t stopped = stopped_unix_ms(status.vm()).value_or(0);
+      return stopped != 0 && stopped <= ended_unix_ms(status) &&
+             &move == latest_of(all, status.vm());
+    };
+    if (status.role() == v1::ROLE_SOURCE
+            ? status.still_paused() && status.guest() == v1::GUEST_PAUSED_BY_MOVE
+            : status.arrived_stopped() && has_yet_to_start())
+      moves.push_back(status);
+  }
+  return moves;
+}
+
 // One of the agent's own that is open may hold the only copy, so only an open order comes before
 // it.
 LibvirtControl::Account* LibvirtControl::latest_of(Accounts& all, std::string_view vm) {
