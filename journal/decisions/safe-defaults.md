@@ -31,7 +31,7 @@ Such a move now fails and says why, unless it has `--tls` or the source has `/et
 | The packaged VMMs share one user | Disks have to be open to the same user on every host. Each unit has a user namespace, which guards its memory |
 | No move verifies | It reads all memory again, and guards against bugs, not attackers |
 | Postcopy has no cap | [A cap](postcopy-cap.md) can keep a busy VM from moving at all, and how long is too long is the operator's to say |
-| A shutdown goes on after 25 minutes | Otherwise one VMM that stalls its own move could keep a host up for good |
+| A shutdown goes on after 25 minutes | Otherwise one VMM that stalls its own move could keep a host up for good. [Since changed](../bugs/service/shutdown-in-postcopy.md) for a move that is past cancelling |
 | Metrics have no TLS, and the planner's ports can be flooded | Metrics are off unless chosen. A planner has no say in who owns a VM |
 
 The review's other rows are about who may run a VM. [The fence](fence.md) and [the boot guard](one-boot-guard.md) have those.

@@ -1,6 +1,6 @@
 # An orderly shutdown did not wait for postcopy
 
-**Fixed.** Cost: a shutdown can take up to 25 minutes longer. A postcopy that lasts beyond that is still lost, unless the timeouts are raised.
+**Partly fixed.** Cost: a move that is stuck past its handover keeps the host up until somebody acts, and a VMM can bring that about. Once a shutdown has met such a move, systemd no longer ends it by force after 30 minutes.
 
 Found by the audit. `systemctl poweroff` at the source took 0.3 s, and the VM was lost.
 
@@ -11,4 +11,17 @@ systemd restarts no service during a shutdown, so it runs an agent itself if the
 
 Waiting in the agent would not do: systemd would stop the VMMs and libvirt meanwhile. The audit's trial unit missed moves in the handover, and took an agent that did not answer for one without moves.
 
-**Test.** The tests of a shutdown in [test_packaging.py](../../../tests/test_packaging.py) run the script on real agents. A claim of `./dev package --try` powers a host off under systemd.
+**The first fix gave up after 25 minutes, and knew nothing of QEMU's own migration.** Both were known by reading. With the packages under systemd, and the two timeouts cut to 6 and 12 s, a domain was lost with its destination.
+Now the script extends its unit's timeout for as long as a move is in its handover or postcopy, and lifts the one on `poweroff.target` and `reboot.target` by a file in /run. The same move then took 23 s of the shutdown, and completed.
+sshd stays up meanwhile, so that root has a way out, which we tried too. The script also asks libvirtd about each domain whose status file tells of a migration.
+
+| not chosen | why |
+| --- | --- |
+| No timeouts in the packaged files | A host would then never get over a unit that hangs for any other reason |
+| No limit either while nobody answers | An idle host whose agent cannot start would never go down |
+| Wait for QEMU's own precopy to this host | The domain would arrive only to be shut down, where now it stays at its source |
+| Destroy such a domain at once | libvirt has no cancel at a destination, and that loses a domain whose postcopy has just begun |
+
+**What is left.** The last of those can still reach its postcopy while the host stops its other domains. A move of which nobody tells, or that libvirt calls `post-copy failed`, gets 25 minutes.
+
+**Test.** [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py) has the timeouts, as far as the script goes, and two real libvirtds. The tests of a shutdown in [test_packaging.py](../../../tests/test_packaging.py) run the script on real agents. A claim of `./dev package --try` powers a host off under systemd.
