@@ -266,7 +266,7 @@ typedef struct pageferry_options {
   pageferry_manager manager; /* Set both, or neither. */
   /* Optional, for a VMM whose guest runs on for a part of `pause`. It is called after that, and
    * returns when the vCPUs stopped, in nanoseconds of CLOCK_MONOTONIC. This serves only to explain
-   * the blackout, and a time outside that `pause` is ignored. */
+   * the blackout, and an earlier time says that a `pause` which failed has stopped nothing. */
   uint64_t (*stopped_at)(void* context);
   /* Optional. It returns what the guest relies on in this machine, as lines of `name=value`, or
    * NULL. The value of `cpu` is the vCPUs' features, separated by spaces, and a destination has to

@@ -13,7 +13,7 @@ from qemu import versions
 from rig import wait_until
 from test_libvirt import booted, held_at_the_offer, moved
 from test_libvirt_handover import with_a_busy_disk
-from test_qemu_images import REPLACED, run
+from test_qemu_images import NO_COPY, REPLACED, run
 from test_qemu_storage import StoragePath
 
 pytestmark = pytest.mark.heavy
@@ -69,8 +69,19 @@ def test_it_moves_to_other_paths_of_its_disk_and_to_a_copy_of_its_base(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain, base = on_a_base(cloud)
     (link := cloud.storage / "link").symlink_to(domain.disk)
-    xml = domain.changed_xml({domain.disk: link, base: shutil.copy(base, f"{base}.copy")})
+    shutil.chown(copy := shutil.copy(base, f"{base}.copy"), QEMU_UID)
+    below = (
+        f"<backingStore type='file'><format type='qcow2'/><source file='{copy}'/></backingStore>"
+    )
+    xml = domain.changed_xml({domain.disk: link})
+    text = re.sub("(?s)<backingStore .*</backingStore>", "", xml.read_text())
+    xml.write_text(text.replace("<target dev='vda'", f"{below}<target dev='vda'"))
+
+    run("qemu-io", "-c", "write 0 64k", copy)
+    assert NO_COPY in Move(domain, alpha, beta, "--xml", xml).fail()
+    shutil.copy(base, copy)
     moved(domain, alpha, beta, "--xml", xml).by_pageferry()
+    assert execute(beta, "query-block")[0]["inserted"]["image"]["backing-image"]["filename"] == copy
 
 
 def test_it_stays_during_a_backup_and_moves_before_a_stream_is_dismissed(cloud):

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from counting import Counting
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 from shims import preloading
@@ -40,6 +39,7 @@ REMAKES = {
     "copied": ["cp"],
     "converted": "qemu-img convert -O qcow2".split(),
     "with other clusters": "qemu-img convert -O qcow2 -o cluster_size=4k".split(),
+    "preallocated": "qemu-img convert -O qcow2 -o preallocation=metadata".split(),
     "compressed": "qemu-img convert -c -O qcow2".split(),
 }
 
@@ -114,13 +114,22 @@ def test_bases_that_are_touched_in_precopy_hold_no_move_up(rig, a, b):
     assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
 
 
-def test_a_base_that_is_overwritten_in_precopy_is_not_taken_for_touched(rig, a, b):
+@pytest.mark.parametrize(
+    "change, keeps_time",
+    [("1G 16M", False), ("1048640k 1", False), ("1048640k 1", True)],
+    ids=["widely", "between the samples", "and given its old time"],
+)
+def test_a_base_that_is_overwritten_in_precopy_is_not_taken_for_touched(
+    rig, a, b, change, keeps_time
+):
     leaving, _, (_, other), switch = on_own_bases(rig, a, b)
-    run("qemu-io", "-c", "write -P 1 1G 16M", new := shutil.copy(other, rig.directory / "new"))
+    new = shutil.copy(other, rig.directory / "new")
+    run("qemu-io", "-c", f"write -P 1 {change}", new)
+    shutil.copystat(other, new)
     begun = a.migrate("db1", b, ENDLESS).id
     a.wait(begun, lambda now: now.phase == "precopy")
     switch.touch()
-    shutil.copy(new, other)
+    (shutil.copy2 if keeps_time else shutil.copy)(new, other)
     a.switch_over(begun)
     assert a.wait(begun).outcome == "failed"
     leaving.await_counting()
@@ -128,13 +137,19 @@ def test_a_base_that_is_overwritten_in_precopy_is_not_taken_for_touched(rig, a, 
 
 def test_a_guest_is_not_stopped_until_a_base_has_been_read_after_a_commit(rig, a, b):
     leaving, _, _, switch = on_own_bases(rig, a, b)
+    begun = a.migrate("db1", b, ENDLESS).id
+    a.wait(begun, lambda now: now.phase == "precopy")
     switch.touch()
     (disk,) = leaving.monitor.execute("query-block")
     for command in f'qemu-io {disk["device"]} "write -P 1 1048640k 1"', "commit all":
         assert leaving.human(command) == ""
     leaving.monitor._events.clear()
-    assert move(a, b) == "failed" and "still reading the base" in leaving.log.read_text()
+    before = a.status(begun).precopy_s
+    a.switch_over(begun)
+    failed = a.wait(begun)
+    assert failed.outcome == "failed" and "still reading the base" in leaving.log.read_text()
     assert leaving.status() == "running" and "STOP" not in str(leaving.monitor._events)
+    assert failed.precopy_s >= before + 1, "the guest ran while QEMU waited for the base"
 
 
 def test_nor_onto_a_middle_image_that_hides_the_end_of_its_base(rig, a, b):
@@ -211,25 +226,53 @@ def test_a_worn_disk_under_a_base_keeps_no_vm_from_moving(
     arriving.await_counting()
 
 
-def with_an_unread_base(rig, a, b):
-    """The source never finishes reading its base, and the destination's is empty."""
-    top = overlay(rig, large_base(rig))
-    a.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=top)
-    return pair(rig, a, b, QEMU, drive(top), on_base(top, image(rig, name="empty")))
+def with_an_unread_base(rig, a, b, reader, other=None):
+    """That host's QEMU makes no way with its base while the file that this returns exists."""
+    top, switch = overlay(rig, base := large_base(rig)), rig.directory / "slow"
+    switch.touch()
+    reader.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=switch)
+    other = other or shutil.copy(base, rig.directory / "other")
+    return *pair(rig, a, b, QEMU, drive(top), on_base(top, other)), switch
 
 
-@known_issue("a base that is still being read passes the dry run")
-def test_a_dry_run_promises_nothing_of_a_base_that_it_cannot_compare(rig, a, b):
-    with_an_unread_base(rig, a, b)
-    fits = a.dry_run("db1", b).fits
-    with the_known_issue():
-        assert not fits
+@pytest.mark.parametrize("reader", [0, 1], ids=["the source", "the destination"])
+def test_a_dry_run_promises_nothing_of_a_base_that_it_cannot_compare(rig, a, b, reader):
+    *_, switch = with_an_unread_base(rig, a, b, (a, b)[reader], image(rig, name="empty"))
+    answer = a.dry_run("db1", b)
+    assert not answer.fits and "has yet to finish reading the base" in answer.obstacles[0]
+    switch.unlink()
+    wait_until(lambda: NO_COPY in a.dry_run("db1", b).obstacles[0], "the bases to be compared")
 
 
-@known_issue("the wait for a base counts as a blackout")
-def test_a_guest_that_was_never_stopped_has_no_blackout(rig, a, b):
-    leaving, _ = with_an_unread_base(rig, a, b)
-    failed = a.wait(a.migrate("db1", b).id)
-    assert leaving.status() == "running" and "STOP" not in str(leaving.monitor._events)
-    with the_known_issue():
-        assert failed.blackout_ms == 0
+def test_a_move_waits_until_its_source_has_read_the_base(rig, b):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    leaving, arriving, switch = with_an_unread_base(rig, a, b, a)
+    begun = a.migrate("db1", b).id
+    now = a.wait(begun, lambda now: now.outcome or now.total_s > 5)
+    assert now.phase == "prepare" and "finish reading the base" in now.waiting_for
+    a.cancel(begun)
+    assert a.wait(begun).blackout_ms == 0 and "STOP" not in str(leaving.monitor._events)
+
+    begun = a.migrate("db1", b).id
+    a.wait(begun, lambda now: "finish reading the base" in now.waiting_for)
+    switch.unlink()
+    assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
+
+
+def test_a_launched_qemu_that_still_reads_its_base_is_ended_by_a_cancel(rig, a):
+    top = overlay(rig, base := large_base(rig))
+    Counting(rig, a, QEMU, *drive(top))
+    qemu = [shutil.which(QEMU), "-m", "16M", "-nodefaults", "-display", "none"]
+    qemu += ["-object", "memory-backend-memfd,id=ram,size=16M,share=on"]
+    qemu += ["-machine", "memory-backend=ram", "-bios", a.directory / "firmware"]
+    qemu += on_base(top, shutil.copy(base, rig.directory / "other"))
+    b = rig.host("b", start=False)
+    launch = b.cli_command("run", "--name", "db1", "--incoming", "--", *qemu)
+    held = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=top)
+    b.config["launcher.command"] = [shutil.which(held[0]), *map(str, [*held[1:], *launch])]
+    b.start()
+    begun = a.migrate("db1", b).id
+    wait_until(b.vms, "the launched QEMU")
+    a.wait(begun, lambda now: "to prepare a VMM" in now.waiting_for)
+    a.cancel(begun)
+    wait_until(lambda: not b.vms(), "that QEMU to go")

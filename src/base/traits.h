@@ -47,6 +47,8 @@ struct Traits {
 
   // Why the VM cannot leave this VMM now, or come to it.
   std::string obstacle;
+  // What the VMM has yet to do before it can tell all. It is then asked again.
+  std::string pending;
   // What the vCPUs have apart from features. Each that both VMMs tell has to be the same at the
   // destination, or a larger number, or `true` for `false`.
   std::map<std::string, std::string> cpu_settings;

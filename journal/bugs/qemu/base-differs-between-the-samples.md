@@ -1,24 +1,32 @@
 # A guest was moved onto a base that differs between the samples
 
-**Partly fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when the destination has done so. One whose source is still reading at its end fails before the guest stops, and can be repeated.
+**Fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when both have done so, first the source and then the destination.
 
 Known from [the design of the comparison](../../decisions/comparing-disks.md). A test then changed one byte of a host's own base, raw or qcow2, and the dry run said that the VM fits.
 
 **Cause.** Samples that agree were taken for the same data.
 
 **Fix.** Two files of a read-only image are the same only if [a hash of all that a guest would read](../../../src/vmm/qemu/base_reader.h) agrees. It goes by sectors of 512 bytes, and leaves out zeros where nothing lies below, so format, clusters and holes do not matter.
-A source begins as it starts. A destination describes its machine only once it has finished, and the agents already wait for that before precopy. Nothing is read in the pause.
+Each QEMU begins as it starts.
 
 **Wrong guesses.**
 - That the list of a qcow2's clusters was no weaker than the file's length. A tester moved a VM onto another build of a compressed base.
 - That every move would have to read every base, since neither end knows the other's file. The file system tells: another host can only have a copy of a local file, and mostly has the very same one on a network. So those are not read, and pass only as the same file, or with the same length, time and samples.
 
-**What the fix brought.** An independent tester saw that Nova touches its bases, which made a hash unknown in mid-move. A file with another time is still read again. But if the pause comes first, its last hash counts, unless QEMU itself may have written it: nobody else may change a base that is in use.
-The tester then overwrote the destination's base in precopy, which passed for a touch, and the guest read other data. So the last hash now counts only if the samples are unchanged too. An overwrite that differs only between them, and comes too late to be read, still passes.
-A source also used to save a state that said "still reading", which no `retry` could have loaded.
+**What the fix brought.** Independent testers found all of these.
 
-**Not chosen.** To keep the hash in an attribute of the base, for the next QEMU. Any tenant's QEMU could then falsify it for all. To have the source wait before it calls would run into `migration.peer_timeout`.
+| what they saw | cause | cure |
+| --- | --- | --- |
+| A move that used to work failed while its source was still reading. A dry run said that any base fits | The source told its disks at once, and only the pause noticed what was missing | A description may say what the VMM has yet to do. The agent then asks again, and the move waits in its first phase, says for what, and can be cancelled. That time does not count against `migration.peer_timeout`. A dry run names it as an obstacle |
+| A waiting QEMU took no cancel and no dry run | It waited inside `describe`, on the thread of all callbacks | The same |
+| The failed move told of a second of blackout | Only a pause that had worked said when the guest stopped | One that fails says so too. What is still counted is the way back, from that failure until the VMM has answered the resume |
+| Nova touches its bases, which made a hash unknown in mid-move. Our first cure kept the last hash if length and samples were the same, so an overwrite passed for a touch | Times and samples cannot tell the two apart | During a move inotify watches each such base. A hash is kept only if attributes have changed and nothing was written. A write ends it even if the time is put back |
+| A base with `preallocation=metadata` was read over all its virtual size | Its clusters are holes of the file | Those are passed over |
+| A source saved a state that said "still reading", which no `retry` could load | | It fails before the guest stops |
 
-**What is left.** A destination that waits in `describe` takes no other callback meanwhile: the tester saw a dry run give up, and a launched QEMU outlast its cancel. While the source reads, a dry run says that any base fits, and the failed move reports its wait as a blackout. Those two have expected failures. A source that is slower than its destination shows a difference only at the load, after a short pause.
+**Not chosen.** To keep the hash in an attribute of the base, for the next QEMU. Any tenant's QEMU could then falsify it for all. To watch for a QEMU's whole life: a user has 128 instances of inotify, and the dirty log needs one too. A dry run's watch does last until that QEMU's next move has ended.
 
-**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the two after it, and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
+**Limits.** A base that is really written in mid-move gets a second to be read again, and the move fails after that. inotify does not report a store through a mapping, or by Linux's own AIO, so such a write passes if the file is also touched in the same move. An agent of the last release does not wait, so there the move can still fail.
+
+**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the three after it and the last three of [that file](../../../tests/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
+The two expected failures were replaced, since their move now waits and does not fail. The test of a copied base under libvirt had been opening the very same file: libvirt leaves the chain out of the XML in which it replaced the name.

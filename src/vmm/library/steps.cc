@@ -44,8 +44,10 @@ Result<int> Steps::pause(LedgerNotes& notes) {
 Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
   PF_TRY(fence_.before_pause());
   running_ = false;  // Even a pause that fails may have stopped something.
-  PF_TRY(run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); }));
-  note_when_stopped();
+  Result<> paused =
+      run_unless_forbidden("pause", false, [&] { return callbacks_.pause(context_); });
+  note_when_stopped(paused.has_value());
+  PF_TRY(paused);
   pageferry_state state{.notes = &notes};
   Result<> saved =
       run_unless_forbidden("save", false, [&] { return callbacks_.save(context_, &state); });
@@ -67,10 +69,11 @@ bool Steps::pause_if_overtaken() {
   return true;
 }
 
-void Steps::note_when_stopped() {
+void Steps::note_when_stopped(bool has_paused) {
   if (stopped_at_ == nullptr || !times_) return;
   Instant stopped{Duration(stopped_at_(context_))};
   if (stopped > times_->began && stopped <= times_->between) times_->stopped = stopped;
+  if (stopped <= times_->began && !has_paused) times_->stopped = times_->between;
 }
 
 Result<int> Steps::describe(bool allows_lending) {

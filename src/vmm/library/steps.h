@@ -55,7 +55,7 @@ class Steps {
 
  private:
   Result<Fd> pause_and_save(LedgerNotes& notes);
-  void note_when_stopped();
+  void note_when_stopped(bool has_paused);
   Result<> read_and_load(const Fd& state);
   Result<> check_not_forbidden(const char* name) const PF_REQUIRES(mutex_);
   Result<> pass_fence(const std::function<void()>& before_callback);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <atomic>
 #include <map>
 #include <memory>
@@ -14,6 +16,7 @@ namespace pageferry::qemu {
 
 // A device, an inode, a size and a time of change.
 using FileVersion = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
+FileVersion version_of(const struct stat& file);
 
 // Hashes all the data of each read-only image on this host's own storage, once, on a thread of its
 // own. Another host can only have a copy of such a file. Any thread may use it.
@@ -27,31 +30,48 @@ class BaseReader {
   void tell(ImageTraits& image, const FileVersion& version);
   // The same once more, for one that was being read.
   void await(ImageTraits& image, Instant deadline);
-  // Waits for all that have been begun.
-  void await_all();
-  // Gives one that has no hash the last that its file had, if only the time has changed since, and
-  // its samples have not.
-  void recall(ImageTraits& image);
+  // Has all go on at full speed, and returns the name of one that has not ended, or nothing.
+  std::string hurry();
+
+  // From now on the kernel tells what is done to that file, if it will. A user may watch with only
+  // 128 processes, so this lasts no longer than a move.
+  void watch(const block_layer::Image& image);
+  void stop_watching();
+  // Lets a hash stand for `version` if the file has only been touched, as Nova often does, and
+  // forgets it if the file has been written.
+  void follow(const std::string& name, const FileVersion& version);
 
  private:
   struct Reading {
-    FileVersion version;
-    uint64_t earlier_digest = 0, earlier_samples = 0;
-    std::atomic<uint64_t> samples = 0;
+    Synchronized<FileVersion> version;
     std::atomic<uint64_t> digest = 0;
     std::atomic<bool> has_ended = false;
     std::atomic<bool> is_awaited = false;
     // Nobody waits for a second try, since a bad sector would fail each one.
     std::atomic<bool> follows_a_failure = false;
 
-    void await(Instant deadline);
+    bool is_under_way() const { return !has_ended && !follows_a_failure; }
     void tell(ImageTraits& image) const;
+  };
+
+  struct Watch {
+    int id = -1;
+    FileVersion version;  // Since when it has been watched, or was last followed.
+    uint32_t events = 0;
+  };
+
+  struct Watches {
+    Fd queue;
+    std::map<std::string, Watch> by_name;
+
+    void read_events();
   };
 
   std::shared_ptr<Reading> find(const std::string& name);
   std::shared_ptr<Reading> replace(const std::string& name, const FileVersion& version);
 
   Synchronized<std::map<std::string, std::shared_ptr<Reading>>> readings_;
+  Synchronized<Watches> watches_;
 };
 
 }  // namespace pageferry::qemu

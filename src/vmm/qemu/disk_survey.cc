@@ -6,7 +6,6 @@
 
 #include "base/units.h"
 #include "os/wait.h"
-#include "vmm/qemu/commands.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -15,13 +14,7 @@ namespace {
 // The agent waits a second for a description.
 constexpr Duration kPatience = 800ms;
 
-int64_t time_of(const struct stat& file) {
-  return file.st_mtim.tv_sec * (1s / 1ns) + file.st_mtim.tv_nsec;
-}
-
-FileVersion version_of(const struct stat& file) {
-  return {file.st_dev, file.st_ino, file.st_size, time_of(file)};
-}
+int64_t time_of(const struct stat& file) { return std::get<int64_t>(version_of(file)); }
 
 bool is_same_file(const struct stat& one, const struct stat& other) {
   if (!S_ISREG(one.st_mode)) return one.st_rdev == other.st_rdev;
@@ -84,6 +77,8 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
     }
     traits.digest = digests.of_file;
     if (!traits.is_writable) {
+      if (sampling >= needed) bases_.watch(image);
+      bases_.follow(traits.name, digests.version);
       if (sampling >= needed) bases_.begin(image, digests.version);
       bases_.tell(traits, digests.version);
     }
@@ -96,7 +91,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   bool is_waiting = false;
   {
     BigLock lock(qemu_);
-    awaits_vm_ = is_waiting = block_layer::awaits_vm();
+    is_waiting = block_layer::awaits_vm();
     PF_TRY(is_waiting ? block_layer::check_readable() : block_layer::check_can_let_go());
     drives = PF_TRY(block_layer::drives(qemu_));
   }
@@ -135,25 +130,24 @@ void DiskSurvey::read_ahead() {
   }
 }
 
-void DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
+std::string DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
+  std::string unread;
   for (auto& [_, disk] : disks) {
     if (disk.is_copied) continue;
-    for (ImageTraits& image : disk.images) bases_.await(image, deadline);
+    for (ImageTraits& image : disk.images) {
+      bases_.await(image, deadline);
+      if (image.is_being_read) unread = image.name;
+    }
   }
+  return unread;
 }
 
-// Nobody else may change a base that is in use.
-void DiskSurvey::recall_bases(Traits::Disks& disks) {
-  if (may_have_written_a_base()) return;
-  for (auto& [_, disk] : disks) {
-    for (ImageTraits& image : disk.images) bases_.recall(image);
-  }
-}
-
-Result<Traits::Disks> DiskSurvey::take_in_time() {
+Result<DiskSurvey::Findings> DiskSurvey::take_in_time() {
   const Instant deadline = now() + kPatience;
   // One that has been waiting may tell of what was.
-  if (under_way_.valid() && under_way_.wait_for(0s) != std::future_status::ready) return {};
+  auto without_disks = [this] { return Findings{.unread_base = bases_.hurry()}; };
+  if (under_way_.valid() && under_way_.wait_until(deadline) != std::future_status::ready)
+    return without_disks();
   auto look = [this]() -> Result<Traits::Disks> {
     Sampling sampling = Sampling::kAll;
     if (BigLock lock(qemu_); block_layer::awaits_vm()) {
@@ -176,13 +170,10 @@ Result<Traits::Disks> DiskSurvey::take_in_time() {
   under_way_ = next_look_.get_future();
   is_due_ = true;
   is_due_.notify_one();
-  if (under_way_.wait_for(kPatience) != std::future_status::ready) {
-    if (awaits_vm_) bases_.await_all();
-    return {};
-  }
-  Traits::Disks disks = PF_TRY(under_way_.get());
-  await_bases(disks, awaits_vm_ ? kNever : deadline);
-  return disks;
+  if (under_way_.wait_until(deadline) != std::future_status::ready) return without_disks();
+  Findings found{PF_TRY(under_way_.get())};
+  found.unread_base = await_bases(found.disks, deadline);
+  return found;
 }
 
 }  // namespace pageferry::qemu

@@ -27,16 +27,21 @@ class DiskSurvey {
   // Fails with why the VM cannot leave or, in a QEMU that waits for one, why it cannot come.
   // It takes the big lock, but does not hold it while it looks at files.
   Result<Traits::Disks> take(Sampling sampling);
+
+  struct Findings {
+    Traits::Disks disks;
+    std::string unread_base;  // One that has to be read before they can be compared.
+  };
+
   // For one thread, which must not wait for the big lock or for storage. It finds no disks if
-  // either takes long. But a QEMU without a VM waits until it has read its bases.
-  Result<Traits::Disks> take_in_time();
+  // either takes long.
+  Result<Findings> take_in_time();
 
   // Begins to read the bases, so that a move need not wait for that. It takes the big lock.
   void read_ahead();
-  // Adds what has been read of them by then.
-  void await_bases(Traits::Disks& disks, Instant deadline);
-  // For when there is no time left to read one again that has been touched, as Nova often does.
-  void recall_bases(Traits::Disks& disks);
+  // Adds what has been read of them by then. Returns the name of one that is unread, or nothing.
+  std::string await_bases(Traits::Disks& disks, Instant deadline);
+  void handle_ending() { bases_.stop_watching(); }
 
  private:
   struct Digests {
@@ -57,7 +62,6 @@ class DiskSurvey {
   std::future<Result<Traits::Disks>> under_way_;
   std::packaged_task<Result<Traits::Disks>()> next_look_;
   std::atomic<bool> is_due_ = false;
-  std::atomic<bool> awaits_vm_ = false;
   BaseReader bases_;
   bool has_thread_ = false;
 };

@@ -100,24 +100,22 @@ Result<> Disks::check_drivers() const {
 Result<Traits> Disks::describe(const Traits& lasting) {
   Traits traits = PF_TRY(with_roms(qemu_, lasting));
   // What is not found in time is compared in the pause, as all is once more.
-  Result<Traits::Disks> disks = survey_.take_in_time();
-  if (disks) {
-    traits.disks = *std::move(disks);
-  } else {
-    traits.obstacle = disks.error().message;
+  Result<DiskSurvey::Findings> found = survey_.take_in_time();
+  if (!found) {
+    traits.obstacle = found.error().message;
+    return traits;
   }
+  traits.disks = std::move(found->disks);
+  if (!found->unread_base.empty())
+    traits.pending = fmt::format("finish reading the base {}", found->unread_base);
   return traits;
 }
 
 Result<> Disks::prepare_to_leave() {
   leaving_ = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
-  survey_.await_bases(leaving_, now() + kPatienceForBases);
-  survey_.recall_bases(leaving_);
-  for (const auto& [_, disk] : leaving_) {  // No destination could load such a state.
-    auto image = std::ranges::find_if(disk.images, &ImageTraits::is_being_read);
-    if (!disk.is_copied && image != disk.images.end())
-      return fail(kRefused, "QEMU is still reading the base {}. Try again soon", image->name);
-  }
+  std::string unread = survey_.await_bases(leaving_, now() + kPatienceForBases);
+  if (!unread.empty())  // No destination could load such a state.
+    return fail(kRefused, "QEMU is still reading the base {}. Try again soon", unread);
   BigLock lock(qemu_);
   for (const std::string& name : block_layer::transient_bitmaps())
     say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});
@@ -133,7 +131,6 @@ Result<> Disks::note_present() {
     disk.is_copied = leaving_[address].is_copied;  // A manager has ended its mirrors by now.
   }
   leaving_ = std::move(at_rest);
-  survey_.recall_bases(leaving_);
   return {};
 }
 
@@ -168,7 +165,8 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
   traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
   if (has_copy_to_sample(sources.disks, traits.disks))
     traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kAll));
-  survey_.recall_bases(traits.disks);
+  // One that has been written since the move began may still have the same data.
+  if (!check_can_run(sources, traits)) survey_.await_bases(traits.disks, now() + kPatienceForBases);
   PF_TRY(check_can_run(sources, traits));
   for (const auto& [thing, _] : needs) {
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);

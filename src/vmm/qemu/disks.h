@@ -29,6 +29,8 @@ class Disks {
   // Notes what a source has once it has been saved, or a destination as it begins to wait.
   Result<> note_present();
 
+  void handle_ending() { survey_.handle_ending(); }
+
   struct Demands {
     std::string bytes;         // For the end of the state.
     bool has_changed = false;  // Whether the command line no longer describes the VM.

@@ -42,11 +42,23 @@ class Reader {
     return all.subspan(skipped, std::min(bytes, count - skipped));
   }
 
+  // Whether the file has a hole there, as preallocation=metadata leaves for most of a disk.
+  bool has_hole(uint64_t offset, uint64_t bytes) {
+    if (offset < hole_from_ || offset >= hole_until_) {
+      off_t data = ::lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
+      if (data < 0 && errno == ENXIO) data = ::lseek(file_.get(), 0, SEEK_END);
+      hole_from_ = offset;
+      hole_until_ = std::max<off_t>(data, 0);
+    }
+    return offset + bytes <= hole_until_;
+  }
+
  private:
   struct alignas(4 * kKiB) Page : std::array<char, 4 * kKiB> {};
 
   const Fd& file_;
   std::vector<Page> pages_;
+  uint64_t hole_from_ = 0, hole_until_ = 0;
 };
 
 template <typename T>
@@ -95,6 +107,8 @@ class Qcow2 {
       for (uint64_t at = 0; at < per_table; ++at) {
         auto entry = big_endian<uint64_t>(table, at * 8);
         bool counts = has_data(entry) || (has_base_ && (entry & kZeros) != 0);
+        if (counts && !has_base_ && !is_compressed(entry))
+          counts = !data_.has_hole(entry & kOffset, cluster_bytes());
         if (counts && !visit((index * per_table + at) * cluster_bytes(), entry)) return false;
       }
     }
