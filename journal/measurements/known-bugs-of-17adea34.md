@@ -1,7 +1,7 @@
 # What became of the bugs that were known at 17adea34
 
 Before the round of fixes, a reader listed every failure that the journal and the documents admitted, and those that [the held-back work](../decisions/held-back-work.md) had met.
-This is a verdict on each, by reading its page, and by looking for its cure or its test in the sources. Nothing was run for it. Entries with one cause share a row.
+This is a verdict on each, by reading its page, and by looking for its cure or its test in the sources. Nothing was run for it, unless a row says so. Entries with one cause share a row.
 
 What is *listed*, and what is left of one that is *partly mended*, is in [the known issues](../../docs/known-issues.md). The testers' later finds are in [the tables of bugs](../README.md).
 
@@ -62,7 +62,7 @@ What is *listed*, and what is left of one that is *partly mended*, is in [the kn
 | what was known | verdict | where |
 | --- | --- | --- |
 | A VMM stalls the agent by a lock of the kernel's | Listed | [attaching vmm froze the agent](../bugs/security/attaching-vmm-froze-the-agent.md) |
-| Six hangs that were seen and never explained | Listed | [promises checked](promises-checked.md), [suspicions](suspicions.md), [libvirt evidence](libvirt-evidence.md), [one queue](../decisions/one-queue.md). None was looked into again |
+| Six hangs that were seen and never explained | Listed | [promises checked](promises-checked.md), [suspicions](suspicions.md), [libvirt evidence](libvirt-evidence.md), [one queue](../decisions/one-queue.md). Two have seeds, and each was played six times on 83201aee, on two cores of a busy machine. Neither hung: chaos over packets 7002, and the agents' history 653458595 with 161 moves, though that seed now draws other faults too. The causes stay unknown |
 | A move's record waits for `abandon` | Listed | [record waits for abandon](../bugs/fleet/record-waits-for-abandon.md) |
 | An agent or a VMM aborts on a rare error | Partly mended | [failed calls aborted](../bugs/service/failed-calls-aborted.md). Left: [a poisoned page killed every agent](../bugs/transfer/a-poisoned-page-killed-every-agent.md), in a ledger |
 
@@ -98,7 +98,7 @@ These harm no user, so the known issues have one line for them all.
 
 | what was known | verdict | where |
 | --- | --- | --- |
-| Tests fail by chance | Partly mended | [one queue](../decisions/one-queue.md), [true gap failed a test of explain](../bugs/tests/true-gap-failed-a-test-of-explain.md). The cures have not met a starved machine. Two seeds of the simulator that failed there were not played again |
+| Tests fail by chance | Partly mended | [one queue](../decisions/one-queue.md), [true gap failed a test of explain](../bugs/tests/true-gap-failed-a-test-of-explain.md). The cures have not met a starved machine. The simulator's two runs that failed there, of `packets` from 17923027 and `sources` from 901078368, pass on 83201aee |
 | The lab's full disk had room; a half-written block failed a test; a test lacked its own cores; mounts outlived `mmdebstrap`; `job()` raised at a destination | Mended | [held back work](../decisions/held-back-work.md) |
 | Unnamed races in tests, and unnamed bugs of a lost branch | Unknown | That branch has not survived: [held back work](../decisions/held-back-work.md) |
 | QEMU 7.2 never exits | Mended | [command keeps qemu from exiting](../bugs/qemu/command-keeps-qemu-from-exiting.md) |
