@@ -276,3 +276,30 @@ def test_a_launched_qemu_that_still_reads_its_base_is_ended_by_a_cancel(rig, a):
     a.wait(begun, lambda now: "to prepare a VMM" in now.waiting_for)
     a.cancel(begun)
     wait_until(lambda: not b.vms(), "that QEMU to go")
+
+
+def reader_of(volume):
+    node = f"file,node-name=volume,filename={volume},read-only=on"
+    return "-blockdev", node, "-device", "virtio-blk-pci,drive=volume,share-rw=on"
+
+
+def test_a_vm_moves_while_another_writes_a_volume_that_it_only_reads(rig, a, b):
+    (volume := rig.directory / "volume").write_bytes(b"Z" * (1 << 20))
+    a.wrapper = b.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=volume)
+    _, arriving = pair(rig, a, b, QEMU, reader_of(volume), reader_of(volume))
+    begun = a.migrate("db1", b, ENDLESS).id
+    assert a.wait(begun, lambda now: now.phase == "precopy" or now.waiting_for).phase == "precopy"
+    with open(volume, "r+b") as file:
+        file.write(b"new")
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed"
+    arriving.await_counting()
+
+
+def test_a_hosts_own_copy_of_such_a_volume_is_still_compared(rig, a, b):
+    (volume := rig.directory / "volume").write_bytes(b"Z" * (1 << 20))
+    (own := rig.directory / "own").write_bytes(b"Y" * (1 << 20))
+    leaving, arriving = pair(rig, a, b, QEMU, reader_of(volume), reader_of(own))
+    assert_stays(a, b, leaving, NO_COPY)
+    os.utime(shutil.copy(volume, own), (1, 1))
+    assert_moves(a, b, arriving)

@@ -18,7 +18,7 @@ void disk_fields(auto& disk, auto io) {
 void image_fields(auto& image, auto io) {
   io(std::quoted(image.name), std::quoted(image.backing_name), image.is_writable, image.is_replaced,
      image.inode, image.file_bytes, image.modified_ns, image.digest, image.data_digest,
-     image.is_being_read);
+     image.is_being_read, image.is_shared);
 }
 
 std::string chain_of(const DiskTraits& disk) {
@@ -29,7 +29,7 @@ std::string chain_of(const DiskTraits& disk) {
 // Or a copy that has kept its time, as one by `cp -p` does.
 bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0) return false;
-  if (here.is_writable && here.inode == there.inode) return true;
+  if ((here.is_writable || here.is_shared) && here.inode == there.inode) return true;
   if (here.file_bytes != there.file_bytes || here.modified_ns != there.modified_ns) return false;
   if (here.is_writable) return !here.is_replaced;
   if (here.data_digest != 0 && there.data_digest != 0) return here.data_digest == there.data_digest;
@@ -40,7 +40,7 @@ bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0 || there.inode == 0) return true;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
-  if (!here.is_writable) {
+  if (!here.is_writable && !here.is_shared && !there.is_shared) {
     if (here.is_being_read || there.is_being_read) return false;
     if (here.data_digest != 0 && there.data_digest != 0)
       return here.data_digest == there.data_digest;

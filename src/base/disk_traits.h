@@ -15,6 +15,7 @@ struct ImageTraits {
   std::string name;
   std::string backing_name;  // As its header had it when the VMM read that.
   bool is_writable = false;
+  bool is_shared = false;    // Its device lets others write it, so it may change at any time.
   bool is_replaced = false;  // Its name has come to stand for another file.
   // These are 0 unless it is a regular file.
   uint64_t inode = 0;

@@ -204,6 +204,12 @@ bool has_another_writer(BlockDriverState* node) {
   });
 }
 
+bool lets_others_write(BlockBackend* backend) {
+  uint64_t own = 0, shared = 0;
+  qemu().permissions(backend, &own, &shared);
+  return (shared & kPermissionToWrite) != 0;
+}
+
 bool is_mirrored(BlockBackend* backend) {
   for (BdrvChild* at = qemu().root(backend); at != nullptr; at = qemu().filtered_child(at->node)) {
     if (driver_of(at->node) == "mirror_top") return true;
@@ -241,6 +247,7 @@ Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain,
       if (level > 0) part.images.push_back({.traits = {.name = whole.images[0].traits.name}});
       part.images.push_back(PF_TRY(image_of(child->node)));
       part.images.back().traits.is_writable = whole.images[level].traits.is_writable;
+      part.images.back().traits.is_shared = whole.images[level].traits.is_shared;
     }
   }
   return {};
@@ -328,6 +335,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     if (drive.address.empty()) drive.address = qemu().backend_name(backend);
     std::vector<BdrvChild*> chain = chain_of(backend);
     for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
+    drive.images[0].traits.is_shared = lets_others_write(backend);
     // QEMU numbers devices without an id by their places in its command line.
     if (device.starts_with("/machine/peripheral-anon/")) device = drive.images[0].traits.name;
     if (drive.address.empty()) drive.address = device;

@@ -16,6 +16,8 @@ constexpr Duration kPatience = 800ms;
 
 int64_t time_of(const struct stat& file) { return std::get<int64_t>(version_of(file)); }
 
+bool is_base(const ImageTraits& image) { return !image.is_writable && !image.is_shared; }
+
 bool is_same_file(const struct stat& one, const struct stat& other) {
   if (!S_ISREG(one.st_mode)) return one.st_rdev == other.st_rdev;
   return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
@@ -76,7 +78,7 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
       digests_.with([&](auto& known) { known[traits.name] = digests; });
     }
     traits.digest = digests.of_file;
-    if (!traits.is_writable) {
+    if (is_base(traits)) {
       if (sampling >= needed) bases_.watch(image);
       bases_.follow(traits.name, digests.version);
       if (sampling >= needed) bases_.begin(image, digests.version);
@@ -123,7 +125,7 @@ void DiskSurvey::read_ahead() {
   for (const block_layer::Drive& drive : *drives) {
     for (const block_layer::Image& image : drive.images) {
       struct stat file{};
-      if (!drive.is_flash && !image.traits.is_writable && ::fstat(image.file.get(), &file) == 0 &&
+      if (!drive.is_flash && is_base(image.traits) && ::fstat(image.file.get(), &file) == 0 &&
           S_ISREG(file.st_mode))
         bases_.begin(image, version_of(file));
     }
