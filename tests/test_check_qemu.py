@@ -5,7 +5,9 @@ import shutil
 from pathlib import Path
 
 import pytest
+from counting import Counting
 from qemu.versions import QEMU
+from support import ENDLESS
 
 pytestmark = pytest.mark.heavy
 
@@ -31,11 +33,15 @@ def check(a, monkeypatch):
 
 def qemu_without(rig, export):
     """A copy of this machine's, in which that name is misspelt."""
+    return changed_qemu(rig, f"\0{export}\0", f"\0{export.upper()}\0")
+
+
+def changed_qemu(rig, old, new):
     for folder in ("lib", "share"):
         (rig.directory / folder).symlink_to(f"/usr/{folder}")
     (copy := rig.directory / "bin" / QEMU).parent.mkdir()
     program = Path(shutil.which(QEMU)).read_bytes()
-    copy.write_bytes(program.replace(f"\0{export}\0".encode(), f"\0{export.upper()}\0".encode()))
+    copy.write_bytes(program.replace(old.encode(), new.encode()))
     copy.chmod(0o755)
     return copy
 
@@ -59,6 +65,19 @@ def test_one_without_a_dirty_log(rig, check):
     level, detail, verdict = check(qemu_without(rig, "memory_global_after_dirty_log_sync"))
     assert level == "warning" and "need postcopy" in detail and "does not export" in detail
     assert verdict == "This host is ready, but not for every move of a QEMU VM."
+
+
+@pytest.mark.parametrize("old, new", [("Debian 1:", "Vendor 1:"), ("+deb12", "ubuntu")])
+def test_the_log_of_a_vendors_build_is_not_believed(rig, a, b, check, old, new):
+    level, detail, _ = check(program := changed_qemu(rig, old, new))
+    assert level == "warning" and new in detail and "not known to be safe" in detail
+    Counting(rig, a, program)
+    arriving = Counting(rig, b, program, incoming=True)
+    begun = a.migrate("db1", b, ENDLESS).id
+    assert a.wait(begun, lambda now: now.passes > 1).tracking == "comparing"
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed"
+    arriving.await_counting()
 
 
 def test_one_that_is_missing_or_is_a_script(rig, check):
