@@ -8,6 +8,7 @@ import time
 import pytest
 import test_libvirt_11
 from libvirt import Cloud, VirshError
+from libvirt.host import QEMU_UID
 from libvirt.vcpu_log import VcpuLog
 from rig import wait_until
 from test_libvirt import booted, held_at_the_offer, moved
@@ -20,6 +21,7 @@ from test_libvirt_handover import (
     start_a_namesake,
     with_a_uuid,
 )
+from test_qemu_images import NO_COPY, run
 
 newer_cloud = test_libvirt_11.cloud
 pytestmark = pytest.mark.heavy
@@ -112,6 +114,23 @@ def test_also_by_the_sources_xml_and_with_a_disk_that_was_plugged_in(rig):
     kill_both(alpha, beta)
     wait_until(xml_of(alpha, "stopped").exists, "the hook")
     bring_back(domain, alpha, beta, xml_of(alpha, "stopped"))
+
+
+def test_but_not_by_xml_that_names_another_disk(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    domain = booted(cloud, memory="small", vcpus=1)
+    shutil.chown(old := shutil.copy(domain.disk, cloud.storage / "old"), QEMU_UID)
+    run("qemu-io", "-c", "write -P 1 0 1M", old)
+    held_before_the_offer(domain, alpha, beta)
+    kill_both(alpha, beta)
+    await_the_question(alpha)
+    text = xml_of(beta, "migrate").read_text().replace(str(domain.disk), str(old))
+    (wrong := cloud.storage / "wrong.xml").write_text(text)
+    await_domain(cloud, beta, wrong)
+    alpha.agent.retry("db1")
+    wait_until(lambda: NO_COPY in beta.domain_log("db1"), "the load to fail")
+    beta.virsh("destroy", "db1")
+    bring_back(domain, alpha, beta)
 
 
 def test_also_on_another_host(rig):

@@ -21,8 +21,10 @@ A disk that libvirt copies along is held only to its size and to rule 3, since N
 
 The description is made on a thread of its own. A `cont` that waits at the gate holds QEMU's big lock, and the thread that describes is the one that would open the gate. After 0.8 s it goes without the disks, and the check in the pause decides.
 
+A read-only disk whose device lets others write it is no base. It goes by its inode, or else by its length and samples: [a reader of such a volume could not move](../bugs/qemu/reader-of-a-shared-volume-stayed.md).
+
 **What it cannot see.**
-- Two files that have one length and differ only between the samples, if they are writable, or lie on a network file system and have one time.
+- Two files that have one length and differ only between the samples, if they are writable or shareable, or lie on a network file system and have one time.
 - Another base below a disk that libvirt copies along.
 - Another volume of the same size behind a block device or a network protocol, unless the source's name or a header has changed.
 - Writable files on two file systems that happen to have one inode number.
