@@ -5,7 +5,8 @@ import time
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from fleets import CELL
+from fleets import CELL, happens
+from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -56,6 +57,32 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     a.wait(move.id, lambda move: move.phase != "precopy")
     left_s = deadline - time.time()
     assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
+
+
+ALL_UNDER_WAY = known_issue("a deadline switches over every move that is under way")
+
+
+@pytest.mark.parametrize("begins_calmly", [False, pytest.param(True, marks=ALL_UNDER_WAY)])
+def test_a_deadline_puts_no_more_vms_into_postcopy_than_fill_the_link(rig, begins_calmly):
+    plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
+    where = (plane.addresses(CELL), "64MiB", {"link.rate": "16Mbit"})
+    a, b = (Machine(rig, it, CELL, it, *where, ops_per_s=1) for it in "ab")
+    for n in range(3):
+        a.vmms.boot(f"db{n}", "16MiB")
+    plane.await_hosts(2)
+    wait_until(lambda: plane.hosts()["a"]["vms"] == 3, "VMs", every=0.2)
+    a.host.set_max_rate(0.001)
+
+    def count(phase):
+        return [move.phase for move in a.host.migrations()].count(phase)
+
+    if begins_calmly:
+        plane.ask("drain", "a", "--detach")
+        wait_until(lambda: count("precopy") == 3, "precopy", every=0.1)
+    plane.ask("drain", "a", "--detach", "--deadline", "1ms")
+    wait_until(lambda: count("postcopy") >= 2, "postcopy", every=0.1)
+    with the_known_issue():
+        assert not happens(lambda: count("postcopy") > 2, 3)
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
