@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "agent/host/host_facts.h"
 #include "agent/host/state_file.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
@@ -56,6 +57,9 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   return printable(std::move(migration));
 }
 
+// A time by the monotonic clock holds only for that.
+std::string this_boot() { return read_boot_id("/proc/sys/kernel/random/boot_id"); }
+
 void make_room(Migrations& all, const std::string& vm) {
   if (std::cmp_greater_equal(std::ranges::count(all, vm, &v1::Migration::vm),
                              Attempts::kMostOfOneVm))
@@ -66,8 +70,14 @@ void make_room(Migrations& all, const std::string& vm) {
 }  // namespace
 
 Attempts::Attempts(std::filesystem::path file) : file_(std::move(file)) {
-  if (v1::ListMigrationsResponse kept; state_file::read(file_, kept))
+  if (v1::ListMigrationsResponse kept; state_file::read(file_, kept)) {
+    const std::string boot = this_boot();
+    for (v1::Migration& one : *kept.mutable_migrations()) {
+      if (boot.empty() || one.boot_id() != boot) one.clear_started_steady_ms();
+      one.clear_boot_id();
+    }
     all_.store({kept.migrations().begin(), kept.migrations().end()});
+  }
   saving_ = std::jthread([this](const std::stop_token& stop) { keep_saving(stop); });
 }
 
@@ -104,11 +114,13 @@ void Attempts::note(const v1::Migration& attempt) {
     });
     if (known == all.end()) {
       make_room(all, attempt.vm());
-      all.push_back(attempt);
+      const int64_t age_ms = std::max<int64_t>(0, unix_ms() - attempt.started_unix_ms());
+      all.emplace_back(attempt).set_started_steady_ms(now().time_since_epoch() / 1ms - age_ms);
       return true;
     }
     v1::Migration news = attempt;
     news.set_memory_bytes(known->memory_bytes());
+    news.set_started_steady_ms(known->started_steady_ms());
     if (google::protobuf::util::MessageDifferencer::Equals(*known, news)) return false;
     *known = std::move(news);
     return true;
@@ -150,12 +162,14 @@ void Attempts::close(const std::function<bool(const v1::Migration&)>& is_meant, 
 }
 
 void Attempts::keep_saving(const std::stop_token& stop) {
+  const std::string boot = this_boot();
   for (bool is_last = false; !is_last;) {
     bell_.wait(is_saved_ ? kNever : now() + kBetweenTries);
     is_last = stop.stop_requested();
     if (is_saved_.exchange(true)) continue;
     v1::ListMigrationsResponse kept;
-    for (v1::Migration& attempt : all()) *kept.add_migrations() = std::move(attempt);
+    for (v1::Migration& attempt : all())
+      (*kept.add_migrations() = std::move(attempt)).set_boot_id(boot);
     if (Result<> saved = state_file::write(file_, kept); !saved) {
       log::warn("cannot save the record of libvirt's moves", {{"error", saved.error().message}});
       is_saved_ = false;

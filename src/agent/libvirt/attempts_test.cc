@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "agent/host/state_file.h"
 #include "os/scratch_dir.h"
 #include "os/wall_clock.h"
 
@@ -25,6 +26,29 @@ TEST(Attempts, OutlastTheAgentButNotADamagedFile) {
   EXPECT_EQ(kept[0].outcome(), v1::OUTCOME_COMPLETED);
   EXPECT_EQ(kept[0].memory_bytes(), 4096U);
   EXPECT_TRUE(Attempts(dir.write("kept.attempts", "torn")).all().empty());
+}
+
+TEST(Attempts, AreDatedByTheMonotonicClockUntilTheNextBoot) {
+  ScratchDir dir;
+  const auto file = dir / "kept.attempts";
+  auto steady_ms = [] { return now().time_since_epoch() / 1ms; };
+  vmm::Facts facts = told("db", 1, Stage::kSent);
+  const int64_t before = steady_ms();
+  facts.attempts[0].started_unix_ms = unix_ms() - 5000;
+  Attempts(file).note(facts, 0);
+  const int64_t dated = Attempts(file).all().at(0).started_steady_ms();
+  EXPECT_GE(dated, before - 5002);
+  EXPECT_LE(dated, steady_ms() - 5000);
+
+  facts.attempts[0].started_unix_ms -= 3'600'000;  // As it seems once the clock has been stepped.
+  Attempts(file).note(facts, 0);
+  EXPECT_EQ(Attempts(file).all().at(0).started_steady_ms(), dated);
+
+  v1::ListMigrationsResponse kept;
+  ASSERT_TRUE(state_file::read(file, kept));
+  kept.mutable_migrations(0)->set_boot_id("an earlier one");
+  ASSERT_TRUE(state_file::write(file, kept));
+  EXPECT_EQ(Attempts(file).all().at(0).started_steady_ms(), 0);
 }
 
 TEST(Attempts, EndAsUnknownOnceTheirQemuHasGone) {
