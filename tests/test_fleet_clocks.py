@@ -4,6 +4,7 @@ import time
 
 import pytest
 from fleets import CELL, ROLLOUT, fail_over, start_fleet, status
+from known import known_issue, the_known_issue
 from rig import wait_until
 from shims import preloading
 
@@ -72,3 +73,20 @@ def test_a_rollout_counts_no_earlier_failure_though_a_clock_was_stepped(rig, wro
     fail_over(plane, step_and_let_it_be_heard)
     plane.await_hosts(3)
     assert int(status(plane)["rollout"]["moves_failed"]) == 0
+
+
+@known_issue("only the wall clock dates a move from before its host's last boot")
+def test_nor_if_its_host_has_rebooted_with_a_clock_that_is_behind(rig):
+    plane, a, b, _ = start_fleet(rig, dict(a=["db"], b=[], c=[]), b={"launcher.command": ["false"]})
+    planners, a.host.config["fleet.planners"] = a.host.config["fleet.planners"], [a.place.address]
+    clock = give_a_clock(rig, a)
+    assert a.host.wait(a.host.migrate("db", b.host).id).outcome == "failed"
+    fail_over(plane)
+    plane.ask(*ROLLOUT, "--max-failures", "1", "--detach")
+    clock.step(-3600)
+    a.host.config["fleet.planners"] = planners
+    a.reboot()
+    plane.await_hosts(3)
+    failures = int(status(plane)["rollout"]["moves_failed"])
+    with the_known_issue():
+        assert failures == 0

@@ -1,8 +1,10 @@
 """A drain's dry run promises only what the drain can do."""
 
 import pytest
+from known import known_issue, the_known_issue
 from libvirt import Cloud
 from rig import wait_until
+from test_libvirt import booted
 from test_libvirt_attempts import join_a_fleet
 from test_libvirt_dimms import paused, with_slots
 
@@ -26,3 +28,17 @@ def test_a_dry_run_promises_no_domain_that_pageferry_refuses(rig):
     assert await_rehearsal(["beta", "backends have changed", "--tls"]).returncode == 13
     refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert refused.returncode == 10 and "backends have changed" in refused.stdout
+
+
+@known_issue("libvirt has no dry run, and the agent cannot know its command's flags")
+def test_nor_one_whose_disk_libvirt_does_not_take_for_shared(rig):
+    script = 'virsh -c qemu:///system migrate --live --p2p "$PAGEFERRY_VM" qemu+tcp://beta/system'
+    settings = {"libvirt.migrate_command": ["sh", "-c", script]}
+    operate, alpha, _ = join_a_fleet(rig, cloud := Cloud(rig), **settings)
+    booted(cloud, vcpus=1)
+    refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
+    assert refused.returncode == 10 and "Unsafe migration" in refused.stdout
+    said = operate("drain", "alpha", "--dry-run")
+    assert "db1" in said.stdout
+    with the_known_issue():
+        assert said.returncode == 13

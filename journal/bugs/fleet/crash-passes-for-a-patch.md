@@ -8,4 +8,4 @@ Found by reading. The lab's every reboot shows it, since that kills the host's p
 
 **What was weighed.** To count only orderly shutdowns. A reboot agent that resets its host, or has firmware do so, would then never be done, and an orderly reboot still proves no patch.
 
-**Test.** None can fail here while `patch()` in [fleets.py](../../../tests/fleets.py) passes: their inputs are the same.
+**Test.** `test_a_host_that_crashes_with_its_grant_is_not_patched` is expected to fail. It cannot pass while `patch()` in [fleets.py](../../../tests/fleets.py) does: their inputs are the same.

@@ -1,6 +1,6 @@
 # A drain's dry run promises a domain that pageferry then refuses
 
-**Fixed.** Cost: QEMU answers a few more queries after each change of its devices or jobs, and every 10 s while it would be refused. The dry run also exits with 13 where the command passes `--tls`, and so would move the domain.
+**Partly fixed.** Cost: QEMU answers a few more queries after each change of its devices or jobs, and every 10 s while it would be refused. The dry run also exits with 13 where the command passes `--tls`, and so would move the domain.
 
 Found by reading, and shown by the test below.
 
@@ -10,6 +10,7 @@ Found by reading, and shown by the test below.
 
 **Fix.** The adapter runs the move's own `check_movable` in the background, and tells its agent of a refusal unless a fallback in the clear is allowed. The dry run then says that the domain stays unless `libvirt.migrate_command` passes `--tls`. The agent cannot know a command's flags, so a drain still tries it.
 
-**What it does not cover.** What libvirt or the destination refuses, such as a host device, and a QEMU with the last release's adapter.
+**What stays.** What libvirt itself or the destination refuses, and a QEMU with the last release's adapter. A device that QEMU cannot migrate is named, as we saw with `ivshmem`. A disk that libvirt does not take for shared is not.
+No planner can know: the same domain on the same hosts moves if the operator's command passes `--unsafe`, and stays if not. The agent cannot read a command, and libvirt has no dry run to give it.
 
-**Test.** `test_a_dry_run_promises_no_domain_that_pageferry_refuses`.
+**Tests.** `test_a_dry_run_promises_no_domain_that_pageferry_refuses`. `test_nor_one_whose_disk_libvirt_does_not_take_for_shared` is expected to fail.
