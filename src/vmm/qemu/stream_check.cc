@@ -23,7 +23,10 @@ void StreamCheck::install() {
   on_migration_step_(&notifier_);
 }
 
+// QEMU resumes only a postcopy that was cut. Its source is stale, and has pages that the VM needs.
 void StreamCheck::migrate(void* arguments, void* answer, QemuError** error) {
+  if (installed->flag_(arguments, "resume", false))
+    return installed->qmp_migrate_(arguments, answer, error);
   const Result<> admitted = catching([] { return installed->admit_(false); });
   if (admitted) return installed->qmp_migrate_(arguments, answer, error);
   installed->make_error_(error, __FILE__, __LINE__, "StreamCheck", "%s",

@@ -24,6 +24,7 @@ class StreamCheck {
   Linker link_;
   void* commands_ = link_("qmp_commands");
   QmpCommand* (*find_command_)(void* commands, const char* name) = link_("qmp_find_command");
+  bool (*flag_)(void* arguments, const char* name, bool otherwise) = link_("qdict_get_try_bool");
   void (*on_migration_step_)(Notifier*) = link_("precopy_add_notifier");
   void (*cancel_migration_)(QemuError** error) = link_("qmp_migrate_cancel");
   void (*make_error_)(QemuError** error, const char* file, int line, const char* function,
