@@ -1,4 +1,4 @@
-"""Where the fence still lets two QEMUs write an image that they do not lock."""
+"""The fence lets no two QEMUs write an image that they do not lock."""
 
 import subprocess
 
@@ -19,30 +19,51 @@ from test_qemu_fence_stops import stopped
 pytestmark = pytest.mark.heavy
 
 
-@known_issue("only a copy that has run outdates others as it writes")
-def test_a_waiting_boot_is_stale_after_a_snapshot_by_another(rig, a, b):
+def test_a_waiting_boot_is_stale_after_a_snapshot_by_another(rig, a, b, qemu):
     options = unlocked(create(rig.directory / "disk.qcow2"))
-    shut_down(stopped(rig, a, QEMU, *options))
-    first = Counting(rig, b, QEMU, *options, "-S")
-    waiting = Counting(rig, rig.host("c"), QEMU, *options, "-S")
+    shut_down(stopped(rig, a, qemu, *options))
+    first = Counting(rig, b, qemu, *options, "-S")
+    waiting = Counting(rig, rig.host("c"), qemu, *options, "-S")
     assert first.human("savevm keep") == ""
     shut_down(first)
-    is_stale = is_refused(lambda: waiting.monitor.execute("cont"))
-    with the_known_issue():
-        assert is_stale
+    assert is_refused(lambda: waiting.monitor.execute("cont"))
 
 
-@known_issue("a QEMU that waits with -S reserves nothing")
-def test_no_boot_beside_the_export_of_a_waiting_boot(rig, a, b):
+def raw_disk(rig):
     (image := rig.directory / "disk").write_bytes(bytes(1 << 20))
-    options = *unlocked(image, "raw"), *SHARED
-    shut_down(earlier := stopped(rig, b, QEMU, *options))
+    return *unlocked(image, "raw"), *SHARED
+
+
+def test_no_boot_beside_the_export_of_a_waiting_boot(rig, a, b, qemu):
+    shut_down(earlier := stopped(rig, b, qemu, *(options := raw_disk(rig))))
     wait_until(lambda: not b.vms(), "its exit")
-    export(rig, Counting(rig, a, QEMU, *options, "-S"))
+    export(rig, Counting(rig, a, qemu, *options, "-S"))
     boot = earlier.start_again()
     wait_until(lambda: b.vms() or not boot.alive, "the verdict")
-    with the_known_issue():
-        assert not boot.alive
+    assert not boot.alive
+
+
+def test_nor_such_an_export_beside_a_vm_that_runs(rig, a, b):
+    standby = Counting(rig, a, QEMU, *(options := raw_disk(rig)), "-S")
+    Counting(rig, b, QEMU, *options).await_counting()
+    assert is_refused(lambda: export(rig, standby))
+
+
+def test_a_waiting_boot_outdates_a_stopped_guest_only_by_a_write(rig, a, b, qemu):
+    options = *unlocked(create(rig.directory / "disk.qcow2")), "-device", "virtio-rng-pci,id=rng"
+    vm = stopped(rig, a, qemu, *options)
+    waiting = Counting(rig, b, qemu, *options, "-S")
+    waiting.monitor.execute("device_del", {"id": "rng"})
+    assert waiting.human(f"nbd_server_start -a unix:{rig.directory}/nbd") == ""
+    waiting.monitor.execute("nbd-server-add", {"device": "virtio0", "name": "another"})
+    vm.monitor.execute("cont")
+    vm.monitor.execute("stop")
+    shut_down(waiting)
+    waiting = Counting(rig, rig.host("c"), qemu, *options, "-S")
+    assert waiting.human("savevm keep") == ""
+    assert is_refused(lambda: vm.monitor.execute("cont"))
+    waiting.monitor.execute("cont")
+    waiting.await_counting()
 
 
 @known_issue("`pageferry run` asks its agent before it knows that it has no fence")

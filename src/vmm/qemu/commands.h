@@ -34,9 +34,13 @@ bool has_seen_a_resize();
 Result<> call_before_copies(void (*call)());
 // The same once `device_add` or a disk's snapshot has returned, whether or not it has failed.
 Result<> call_after_plugs(void (*call)());
+struct ImageCommand {
+  bool reaches_raw_disks = false;  // The others write only an image's tables.
+  bool is_meant_to_write = false;  // The others may close an image, or have others read it.
+};
 // The commands that write or close an image fail from now on if `admit` does. `done` follows each,
 // in either case. Both may be called in a coroutine.
-void ask_before_writes(Result<> (*admit)(bool writes_raw_disks), void (*done)());
+void ask_before_writes(Result<> (*admit)(ImageCommand), void (*done)());
 // Whether a commit or a reopening has been among them.
 bool may_have_written_a_base();
 

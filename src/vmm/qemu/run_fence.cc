@@ -100,7 +100,9 @@ void RunFence::handle_machine_built() {
   streams_.install();
   installed = this;
   ask_before_writes(
-      [](bool raw) { return catching([raw] { return installed->admit_write(raw); }); },
+      [](ImageCommand command) {
+        return catching([=] { return installed->admit_write(command); });
+      },
       [] {
         MemoryPatience patience;
         installed->reserve_if(/*is_writing=*/false);
@@ -136,11 +138,17 @@ Result<> RunFence::check_tables() {
   return check_may_close();
 }
 
-Result<> RunFence::admit_write(bool writes_raw_disks) {
+Result<> RunFence::admit_write(ImageCommand command) {
   if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
-  if ((!has_tables_ && !writes_raw_disks) || are_images_guarded()) return {};
+  if ((!has_tables_ && !command.reaches_raw_disks) || are_images_guarded()) return {};
   reserve_if(/*is_writing=*/true);
+  // A boot that waits holds nobody up, so it has to win the VM before it writes, as at a `cont`.
+  if (is_of_a_boot_ && !has_run_ && command.is_meant_to_write && !gate_.is_saving()) {
+    PF_TRY(start());
+    handle_stop();
+    return {};
+  }
   // Another's lock is no reason: the destination of a block migration gets such commands.
   if (!check_may_close()) return check_not_stale();
   // To a boot that waits with the old tables, this is as good as a run.

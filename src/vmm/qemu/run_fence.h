@@ -40,7 +40,7 @@ class RunFence final : public fence::Fence {
   void handle_machine_built();
   void handle_shutdown();
   Result<> check_tables();
-  Result<> admit_write(bool writes_raw_disks);
+  Result<> admit_write(ImageCommand command);
   void reserve_if(bool is_writing);
   Result<> note_tables();
   Result<> admit_cont();
