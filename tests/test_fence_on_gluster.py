@@ -1,15 +1,21 @@
-"""The fence's directory is on real GlusterFS, of which each host has a client of its own."""
+"""The fence's directory, or an image, is on real GlusterFS, of which each host has a client of its own."""
 
 import contextlib
 import fcntl
 
 import pytest
+from counting import Counting
 from gluster import Gluster
+from qemu.versions import QEMU
 from relay import Relay
 from rig import RigError, wait_until
+from shims import c_vmm
 from staging import SMALL
 from support import assert_healthy
 from test_fence import end, moved, why_no_fence
+from test_fence_changes import assert_boot_is_refused, drive
+from test_fence_waiting_boots import unlocked
+from test_qemu_fence_boots import create
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -77,3 +83,18 @@ def test_the_lock_is_taken_again_after_a_restart_of_the_server(rig):
     wait_until(lambda: is_locked(b.fence / vm.name), "the VM's lock", every=0.5)
     assert_cannot_boot(rig, vm, b)
     assert_healthy(running)
+
+
+def test_a_boot_takes_no_other_vmms_lock_on_an_image_for_its_own(rig, a, b, monkeypatch):
+    volume = Gluster(rig)
+    here, there = (volume.mount(name) / "disk" for name in "ab")
+    (vm := Counting(rig, a, QEMU, *drive(create(here)))).await_counting()
+    assert_boot_is_refused(rig, b, *unlocked(there))
+    end(vm)
+    wait_until(lambda: not a.vms() and not is_locked(there), "the VM to end")
+    (vm := Counting(rig, b, QEMU, *drive(there))).await_counting()  # It knows its own locks.
+    end(vm)
+    wait_until(lambda: not b.vms() and not is_locked(here), "the VM to end")
+    c_vmm(rig, "locking_vmm.c")(a.vmm_socket, "boot", here, "0").wait("ready")
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(there))
+    assert_cannot_boot(rig, rig.vm(SMALL, name="small"), b)

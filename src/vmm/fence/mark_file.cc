@@ -28,19 +28,9 @@ constexpr Duration kPatienceForTurn = 10s;
 // A VMM that does not go on to run the VM holds the lock for a few round trips.
 constexpr Duration kPatienceForLock = 200ms;
 
-struct flock lock_of(int type, off_t byte) {
-  return {.l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
-}
-
-// A lock that is in the way of one of ours, if any.
-std::optional<struct flock> find_lock(const Fd& file, off_t byte) {
-  struct flock other = lock_of(F_WRLCK, byte);
-  if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};
-  return other;
-}
-
 bool set_lock(const Fd& file, int type, off_t byte) {
-  struct flock lock = lock_of(type, byte);
+  struct flock lock{
+      .l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
@@ -126,7 +116,7 @@ WholeLock MarkFile::find_whole_lock(uint32_t vm) const {
 
 WholeLock MarkFile::whole_lock(uint32_t vm) const {
   if (find_holder(vm) != Holder::kAWriter) return {};
-  return {.is_used = true, .is_the_vmms = own_locks_on(file_).contains(0)};
+  return {.is_used = true, .is_the_vmms = is_own_lock(file_, 0) == true};
 }
 
 bool MarkFile::finds_qemus_locks() const {
@@ -319,11 +309,10 @@ bool MarkFile::is_guarded_by_qemu() const {
   return find_lock(file_, kQemusWriteByte) && find_lock(file_, kQemusUnsharedWriteByte);
 }
 
-// Unless our own lock shows, as it does not on FUSE, nothing is known of QEMU's.
+// On storage where the VM's lock is in our own way, nothing is known of QEMU's.
 bool MarkFile::is_guarded_by_another_qemu(uint32_t vm) const {
-  if (!is_guarded_by_qemu()) return false;
-  const std::set<off_t> own = own_locks_on(file_);
-  return own.contains(kFirstLockedByte + vm) && *own.begin() > kQemusWriteByte;
+  return is_guarded_by_qemu() && !find_lock(file_, kFirstLockedByte + vm) &&
+         is_own_lock(file_, kQemusWriteByte) == false;
 }
 
 }  // namespace pageferry::fence

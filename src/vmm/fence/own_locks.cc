@@ -2,30 +2,49 @@
 
 #include <sys/stat.h>
 
+#include <cstdlib>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
+#include <tuple>
 
 namespace pageferry::fence {
+namespace {
 
-// A lock's line ends in "MAJOR:MINOR:INODE FIRST LAST". That device need not be the one of stat().
-std::set<off_t> own_locks_on(const Fd& file) {
-  std::set<off_t> starts;
-  struct stat about{};
-  if (::fstat(file.get(), &about) != 0) return starts;
+// It does not ask the storage, since that of another file may hang.
+std::optional<std::tuple<uint32_t, uint32_t, uint64_t>> identity_of(int file) {
+  struct statx about{};
+  if (::statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &about) != 0) return {};
+  return std::tuple(about.stx_dev_major, about.stx_dev_minor, about.stx_ino);
+}
+
+struct flock exclusive(off_t byte) {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
+
+bool is_free_for(int file, off_t byte, int command) {
+  struct flock other = exclusive(byte);
+  return ::fcntl(file, command, &other) == 0 && other.l_type == F_UNLCK;
+}
+
+}  // namespace
+
+std::optional<struct flock> find_lock(const Fd& file, off_t byte) {
+  struct flock other = exclusive(byte);
+  if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};
+  return other;
+}
+
+// A lock is never in its holder's way. That is the process, or one of its open files.
+std::optional<bool> is_own_lock(const Fd& file, off_t byte) {
+  if (is_free_for(file.get(), byte, F_GETLK)) return true;
+  const auto identity = identity_of(file.get());
+  if (!identity) return {};
   std::error_code error;
-  for (std::filesystem::directory_iterator it("/proc/self/fdinfo", error), end; it != end;
+  for (std::filesystem::directory_iterator it("/proc/self/fd", error), end; it != end;
        it.increment(error)) {
-    std::ifstream info(it->path());
-    for (std::string line; std::getline(info, line);) {
-      if (!line.starts_with("lock:")) continue;
-      ino_t inode = 0;
-      off_t start = 0;
-      std::istringstream(line.substr(line.rfind(':') + 1)) >> inode >> start;
-      if (inode == about.st_ino) starts.insert(start);
-    }
+    const auto other = static_cast<int>(std::strtol(it->path().filename().c_str(), nullptr, 10));
+    if (identity_of(other) == identity && is_free_for(other, byte, F_OFD_GETLK)) return true;
   }
-  return starts;
+  return error ? std::nullopt : std::optional(false);
 }
 
 }  // namespace pageferry::fence

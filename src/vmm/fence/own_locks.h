@@ -1,15 +1,18 @@
 #pragma once
 
-#include <sys/types.h>
+#include <fcntl.h>
 
-#include <set>
+#include <optional>
 
 #include "os/fd.h"
 
 namespace pageferry::fence {
 
-// The first byte of each lock that this process holds on that file, through any descriptor. None
-// shows if the process may not read /proc, or the file system keeps its locks to itself.
-std::set<off_t> own_locks_on(const Fd& file);
+// A lock on that byte which is in the way of an exclusive one through that descriptor, if any.
+std::optional<struct flock> find_lock(const Fd& file, off_t byte);
+
+// For a byte that is locked: whether that is by this process alone. It is unknown if that may not
+// read /proc. The storage is asked, since on FUSE the kernel knows of no locks.
+std::optional<bool> is_own_lock(const Fd& file, off_t byte);
 
 }  // namespace pageferry::fence
