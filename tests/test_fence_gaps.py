@@ -121,6 +121,27 @@ def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a,
         assert leaving.count() != before
 
 
+@pytest.mark.parametrize("meanwhile", ["nothing", "a boot"])
+def test_nor_does_it_bar_a_retry_there(rig, a, b, meanwhile):
+    options = "-drive", f"file={create(image := rig.directory / 'disk')},if=virtio"
+    switch = on_storage(rig, image, b, "slow to flush")
+    with loaded(rig, a, b, QEMU, options) as (leaving, arriving, move, relay):
+        kill(leaving, a)
+        await_the_news(relay)
+        switch.touch()
+        relay.release()
+        await_hang(switch)
+        kill(arriving, b)
+        switch.unlink()
+        a.wait(move, lambda now: now.waiting_for.startswith("retry or abandon"))
+        if meanwhile == "a boot":
+            end(stopped(rig, rig.host("c"), QEMU, *options))
+        second = Counting(rig, b, QEMU, *options, incoming=True)
+        a.retry(move)
+        now = a.wait(move, lambda now: now.outcome or "is stale" in second.log.read_text())
+        assert (now.outcome == "completed") == (meanwhile == "nothing")
+
+
 @known_issue("a boot gets in while the storage has dropped the VM's lock")
 def test_no_boot_gets_in_while_the_lock_is_gone(rig, a, b, directory):
     _, refused = boot_while_the_lock_is_gone(rig, a, b, directory)

@@ -34,6 +34,8 @@ inline constexpr uint64_t kUnmarkedStateOffset = 4024;  // This must never chang
 inline constexpr uint64_t kMoveOffset = 4016;  // This must never change.
 // At a destination, its attempt. At a source, one that has proof that it never ran the VM.
 inline constexpr uint64_t kAttemptOffset = 4008;  // Nor must this.
+// At a destination, an earlier attempt there that has such proof.
+inline constexpr uint64_t kFormerAttemptOffset = 4000;  // Nor must this.
 
 // The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
 inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.

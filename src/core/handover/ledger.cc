@@ -38,7 +38,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kAttemptOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kFormerAttemptOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -81,7 +81,8 @@ int Ledger::version() { return version_in(kMagic); }
 void Ledger::mark_spent() const { word_at(memory(), kSpentOffset) = 1; }
 
 void Ledger::note_never_ran(AttemptId attempt) const {
-  word_at(memory(), kAttemptOffset) = attempt.value;
+  word_at(memory(), record_.role == Role::kSource ? kAttemptOffset : kFormerAttemptOffset) =
+      attempt.value;
 }
 
 bool Ledger::is_spent(std::span<std::byte> memory) {

@@ -175,7 +175,7 @@ class Ledger : public BlockLedger {
   void note_last_word(LastWord word) const;
   // It is final only once the VMM has gone.
   std::atomic_ref<ResumeNote> resume_note() const;
-  // Tells the source's fence that a run which this attempt has marked did not happen.
+  // Tells the VMM's fence that a run which this attempt has marked did not happen.
   void note_never_ran(AttemptId attempt) const;
   // Which of a source's keepers counts, if any.
   std::atomic_ref<uint64_t> keeper() const;

@@ -56,6 +56,10 @@ void follow_attempt(AttemptId after, const std::optional<Move>& saved, Ledger& l
   inherit_marks(saved.value_or(Move()), ledger);
   ledger.marks().source_keeps_vm = 1;
   ledger.marks().failed_attempt = after;
+  // One that has yielded to an operator or to the source's ending may have begun a resume.
+  if (saved && saved->attempt == after && saved->has_stayed() && saved->awaits_last_word() &&
+      !saved->source_has_ended)
+    ledger.note_never_ran(after);
 }
 
 Result<NotedBoots> pick_up(Ledger& ledger, VmmId vmm, std::span<const Record> under_way,

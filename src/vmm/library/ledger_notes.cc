@@ -73,9 +73,10 @@ void LedgerNotes::drop_state() {
 pageferry_move LedgerNotes::move() {
   ScopedLock lock(mutex_);
   const uint64_t attempt = has_resume_ ? read_word(ledger_, kAttemptOffset) : 0;
-  return {.id = read_word(ledger_, kMoveOffset),
-          .resuming_attempt = is_sources_ ? 0 : attempt,
-          .attempt_that_never_ran = is_sources_ ? attempt : 0};
+  return {
+      .id = read_word(ledger_, kMoveOffset),
+      .resuming_attempt = is_sources_ ? 0 : attempt,
+      .attempt_that_never_ran = is_sources_ ? attempt : read_word(ledger_, kFormerAttemptOffset)};
 }
 
 bool LedgerNotes::is_spent() {
