@@ -1,19 +1,20 @@
 """The fence lets no two QEMUs write an image that they do not lock."""
 
+import json
 import subprocess
 
 import pytest
 from counting import Counting
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 from test_boot_guard import await_no_notice
 from test_departures import share_a_fence
+from test_fence import end
 from test_fence_exits import SHARED, export, shut_down, write
 from test_fence_locks import is_refused
 from test_fence_waiting_boots import unlocked
 from test_qemu_fence import move_on
-from test_qemu_fence_boots import create
+from test_qemu_fence_boots import WAYS, create
 from test_qemu_fence_stops import stopped
 
 pytestmark = pytest.mark.heavy
@@ -66,7 +67,6 @@ def test_a_waiting_boot_outdates_a_stopped_guest_only_by_a_write(rig, a, b, qemu
     waiting.await_counting()
 
 
-@known_issue("`pageferry run` asks its agent before it knows that it has no fence")
 def test_a_boot_that_is_refused_for_its_missing_fence_writes_nothing(rig, monkeypatch):
     fence = share_a_fence(rig, monkeypatch)
     a, b, image = rig.host("a"), rig.host("b"), rig.directory / "disk.qcow2"
@@ -84,5 +84,23 @@ def test_a_boot_that_is_refused_for_its_missing_fence_writes_nothing(rig, monkey
     mount.unlink(), a.kill()
     assert first.start_again().wait() in (1, 5)
     is_unchanged = image.read_bytes() == before
-    with the_known_issue():
-        assert is_unchanged
+    assert is_unchanged
+
+
+@pytest.mark.parametrize("way", [*WAYS, "JSON", "a file"])
+def test_one_that_its_image_fences_needs_no_agent_for_a_failover(rig, a, b, way):
+    image = create(rig.directory / "disk.qcow2")
+    (config := rig.directory / "config").write_text(f'[drive]\nfile = "{image}"\nif = "virtio"\n')
+    node = {"driver": "qcow2", "node-name": "d", "file": {"driver": "file", "filename": str(image)}}
+    options = {
+        "JSON": ["-blockdev", json.dumps(node), "-device", "virtio-blk-pci,drive=d"],
+        "a file": ["-readconfig", config],
+    }.get(way) or [word.format(image) for word in WAYS[way].split()]
+    first = Counting(rig, a, QEMU, *options)
+    (moved := move_on(rig, a, b, QEMU, options)).await_counting()
+    await_no_notice(a)
+    b.kill(), end(moved)
+    wait_until(lambda: not a.vms() and not first.process.alive, "the source's exit")
+    again = first.start_again()
+    wait_until(lambda: a.vms() or not again.alive, "the verdict")
+    assert again.alive

@@ -43,7 +43,7 @@ pageferry_library(cli
     run_command.cc
     text.cc
     watch.cc
-  LINKS pf_agent pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
+  LINKS pf_agent pf_fence pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)
