@@ -1,12 +1,13 @@
 """The fence of a suspended domain that QEMU's own stream carries to another QEMU."""
 
 import os
+import signal
 
 import pytest
 import test_libvirt_11
-from libvirt import Cloud, VirshError
+from libvirt import Cloud, Move, VirshError
 from rig import RigError, wait_until
-from test_libvirt import moved
+from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, moved
 from test_qemu_fence_stops import domain_with_a_directory
 
 pytestmark = pytest.mark.heavy
@@ -14,10 +15,11 @@ cloud = test_libvirt_11.cloud
 
 
 class Suspended:
-    def __init__(self, rig, cloud=None):
+    def __init__(self, rig, cloud=None, devices=""):
         self.cloud = cloud or Cloud(rig)
         self.here, self.there = self.cloud.hosts("alpha", "beta")
         self.domain, self.twin = domain_with_a_directory(rig, self.cloud)
+        self.domain.fields["devices"] += devices
         self.here.virsh("create", self.domain.xml())
         self.here.virsh("suspend", "db1")
 
@@ -82,6 +84,48 @@ def test_a_saved_domain_is_stale_after_a_later_boot(request, rig, libvirt):
     mark.unlink()
     os.removexattr(vm.domain.disk, "user.pageferry.fence")
     vm.here.virsh("resume", "db1")
+
+
+def test_nor_does_a_move_make_it_fresh(rig):
+    vm = Suspended(rig)
+    vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
+    vm.there.virsh("create", vm.domain.xml())
+    vm.there.virsh("destroy", "db1")
+    vm.here.virsh("restore", file)
+    with pytest.raises(RigError):
+        moved(vm.domain, vm.here, vm.there)
+    assert "this copy is stale" in vm.here.domain_log("db1")
+
+
+def test_a_restored_domain_does_not_outdate_itself_by_a_write(rig):
+    (shared := (cloud := Cloud(rig)).storage / "shared").write_bytes(bytes(1 << 20))
+    shared.chmod(0o666)
+    disk = f"<disk><driver type='raw' cache='none'/><source file='{shared}'/>"
+    vm = Suspended(rig, cloud, disk + "<target dev='vdb' bus='virtio'/><shareable/></disk>")
+    vm.carry("restore")
+    vm.here.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    (move := Move(vm.domain, vm.here, vm.there, *CRAWL)).await_progress()
+    vm.there.signal_libvirtd(signal.SIGSTOP)
+    vm.here.virsh("migrate-setspeed", "db1", FLAT_OUT)
+    wait_until(move.was_offered, "the offer")
+    vm.there.kill_qemu("db1")
+    vm.there.signal_libvirtd(signal.SIGCONT)
+    move.fail()
+    vm.here.virsh("blockresize", "db1", "vda", "1G")
+    vm.here.virsh("resume", "db1")
+
+
+def test_a_snapshot_of_a_suspended_domain_outlasts_a_boot_on_its_overlay(rig):
+    vm = Suspended(rig)
+    file, disk = vm.cloud.storage / "memory", f"vda,file={vm.cloud.storage}/top"
+    vm.here.virsh(
+        "snapshot-create-as", "db1", "--no-metadata", "--memspec", file, "--diskspec", disk
+    )
+    vm.here.virsh("destroy", "db1")
+    vm.domain.fields["disk"] = vm.twin
+    vm.there.virsh("create", vm.domain.xml())
+    vm.there.virsh("destroy", "db1")
+    vm.here.virsh("restore", "--running", file)
 
 
 def test_a_snapshot_with_memory_can_be_restored_though_the_domain_has_run_on(rig):

@@ -49,6 +49,7 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
   gate.commands().on_plug([this] {
     MemoryPatience patience;
     follow_disks();
+    forget_stream();  // The VM stays, so that was the memory of a snapshot.
     if (is_of_a_boot_ && !has_run_) std::ignore = note_tables();  // A plug cannot be refused.
   });
   using Handler = void(void* context, bool running, int state);
@@ -153,7 +154,7 @@ Result<> RunFence::admit_write(ImageCommand command) {
   if (!check_may_close()) return check_not_stale();
   // To a boot that waits with the old tables, this is as good as a run.
   if ((has_run_ || was_resumed_) && has_tables_ && !gate_.is_saving()) {
-    std::ignore = start();
+    if (check_origin()) std::ignore = start();
     handle_stop();
   }
   return {};
@@ -184,6 +185,12 @@ void RunFence::find_disks() {
   use_disks(disks);
 }
 
+Result<> RunFence::prepare_pause() {
+  find_disks();
+  PF_TRY(check_origin());
+  return begin_pause();
+}
+
 Result<> RunFence::take_for_resume() {
   Result<> taken = take();
   has_refused_resume_ = !taken;
@@ -210,6 +217,7 @@ Result<> RunFence::admit_stream(bool is_at_end) {
   return {};
 }
 
+// This comes before the copy is handed on, and before a start of its own outdates its stream.
 Result<> RunFence::check_origin() {
   const int64_t name = is_of_a_boot_ || has_run_ || !link_.check() ? 0 : clock_();
   return name != 0 ? follow_stream(std::as_bytes(std::span(&name, 1))) : Result<>();

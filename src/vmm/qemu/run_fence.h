@@ -30,6 +30,8 @@ class RunFence final : public fence::Fence {
 
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
+  // Calls that, and then begin_pause().
+  Result<> prepare_pause();
   // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
   // there.
   Result<> take_for_resume();
@@ -81,8 +83,8 @@ class RunFence final : public fence::Fence {
   Notifier shutdown_{.context = this};
   StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
   bool is_of_a_boot_ = false;
-  bool is_renewing_ = false;  // Under QEMU's big lock, as is the next.
-  bool has_run_ = false;
+  bool is_renewing_ = false;  // Under QEMU's big lock.
+  std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
   // As last seen.
