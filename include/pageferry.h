@@ -329,9 +329,11 @@ void pageferry_state_keep(pageferry_state* state, int keeps);
 
 /* What such a fence needs to know in `save`, `load` and `resume`. Each is 0 if it is not known. */
 typedef struct pageferry_move {
-  uint64_t id;                     /* It tells apart two pauses with the same state. */
-  uint64_t resuming_attempt;       /* At a destination that has been told to resume. */
-  uint64_t attempt_that_never_ran; /* At a source, once a destination has proved that. */
+  uint64_t id;               /* It tells apart two pauses with the same state. */
+  uint64_t resuming_attempt; /* At a destination that has been told to resume. */
+  uint64_t
+      attempt_that_never_ran; /* Once a destination has proved that, at its source or itself. */
+  uint64_t began_unix_ms;     /* At a destination, by its own clock. */
 } pageferry_move;
 pageferry_move pageferry_latest_move(pageferry_vm* vm);
 

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 import test_fence_gaps
@@ -212,7 +213,8 @@ def test_a_guest_is_stopped_after_a_boot_on_its_unlocked_base(rig, a, b, image):
     assert_is_stale(vm)
 
 
-def test_a_vm_moves_back_to_the_base_that_it_was_installed_on(rig, a, b):
+@pytest.mark.parametrize("by", ["a move", "a retry"])
+def test_a_vm_moves_back_to_the_base_that_it_was_installed_on(rig, a, b, by):
     """The other host has a copy of that, without its mark."""
     base, top = create(rig.directory / "base.a"), rig.directory / "top"
     shutil.copyfile(base, rig.directory / "base.b")
@@ -223,9 +225,18 @@ def test_a_vm_moves_back_to_the_base_that_it_was_installed_on(rig, a, b):
         below = f"backing.file.filename={rig.directory}/base.{host.name}"
         return ["-drive", f"file={top},if=virtio,{below}"]
 
-    Counting(rig, a, QEMU, *on(a)).await_counting()
-    move_on(rig, a, b, QEMU, on(b))
-    move_on(rig, b, a, QEMU, on(a)).await_counting()
+    if by == "a move":
+        Counting(rig, a, QEMU, *on(a)).await_counting()
+        move_on(rig, a, b, QEMU, on(b))
+        move_on(rig, b, a, QEMU, on(a)).await_counting()
+        return
+    wait_until(lambda: time.time() > base.stat().st_ctime + 1, "the next second")
+    with loaded(rig, b, a, QEMU, on(b), there=on(a)) as first:
+        move = leave_to_the_keeper(b, a, *first)
+        second = Counting(rig, a, QEMU, *on(a), incoming=True)
+        b.retry(move)
+        now = b.wait(move, lambda now: now.outcome or "is stale" in second.log.read_text())
+        assert now.outcome == "completed"
 
 
 def test_a_backup_that_was_tried_out_can_be_plugged_in(rig, a):
@@ -249,13 +260,15 @@ def test_a_backup_that_was_tried_out_can_be_plugged_in(rig, a):
     vm.await_counting()
 
 
-def test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save(rig, monkeypatch):
+@pytest.mark.parametrize("home", ["directory", "image"])
+def test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save(rig, monkeypatch, image, home):
     (fence := rig.directory / "fence").mkdir()
-    monkeypatch.setenv("PAGEFERRY_FENCE", str(fence))
+    variable, options = ("FENCE", ()) if home == "directory" else ("GUEST_DISK", drive(image))
+    monkeypatch.setenv(f"PAGEFERRY_{variable}", str(image if options else fence))
     a, b, c = map(rig.host, "abc")
     a.wrapper = preloading(rig, "stop_after_the_save.c")
-    (leaving := Counting(rig, a, QEMU)).await_counting()
-    arriving = Counting(rig, b, QEMU, incoming=True)
+    (leaving := Counting(rig, a, QEMU, *options)).await_counting()
+    arriving = Counting(rig, b, QEMU, *options, incoming=True)
     move = a.migrate("db1", b).id
     wait_until(lambda: is_stopped(leaving.process), "the save")
     try:

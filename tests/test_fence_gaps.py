@@ -63,7 +63,6 @@ def test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes(rig, a, 
             assert not stale.events("resumed")
 
 
-@known_issue("a state that the mark no longer names passes the fence")
 def test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds(rig, a, b, directory):
     start, hosts = c_vmm(rig, "small_vmm.c"), [rig.host("c"), rig.host("d")]
     leaving, arriving = start(a.vmm_socket, "boot"), start(b.vmm_socket, "incoming")
@@ -83,8 +82,17 @@ def test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds(rig, a, b
         wait_until(b.vms, "the VMM to attach")
         a.retry(move)
         b.wait(move, lambda now: stale.events("resumed") or "would run twice" in str(now))
-        with the_known_issue():
-            assert not stale.events("resumed")
+        assert not stale.events("resumed")
+
+
+def test_but_a_full_mark_refuses_none_that_was_saved_without_it(rig, a, b):
+    for host in a, b:
+        (own := host.directory / "fence").mkdir()
+        host.wrapper = ["env", f"PAGEFERRY_FENCE={own}"]
+    (vm := rig.vm(SMALL)).boot(a)
+    for _ in range(13):
+        moved(vm, a, b), moved(vm, b, a)
+    assert any((own / vm.name).read_bytes()[-24:]), "the mark is not full"
 
 
 @pytest.fixture

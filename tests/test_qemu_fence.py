@@ -32,10 +32,10 @@ def fenced(request, rig, disk, monkeypatch):
 
 
 @contextlib.contextmanager
-def loaded(rig, a, b, qemu, options):
+def loaded(rig, a, b, qemu, options, there=None):
     """Yields both QEMUs and the move, whose source has not heard that all is at the destination."""
     leaving, arriving = Counting(rig, a, qemu, *options), Counting(
-        rig, b, qemu, *options, incoming=True
+        rig, b, qemu, *(there or options), incoming=True
     )
     leaving.await_counting()
     with contextlib.closing(Relay(a, b)) as relay:

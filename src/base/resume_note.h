@@ -36,6 +36,8 @@ inline constexpr uint64_t kMoveOffset = 4016;  // This must never change.
 inline constexpr uint64_t kAttemptOffset = 4008;  // Nor must this.
 // At a destination, an earlier attempt there that has such proof.
 inline constexpr uint64_t kFormerAttemptOffset = 4000;  // Nor must this.
+// And when the source began the move, in milliseconds of this host's Unix time.
+inline constexpr uint64_t kBeganOffset = 3992;  // Nor must this.
 
 // The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
 inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 namespace pageferry {
 namespace {
@@ -38,7 +39,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kFormerAttemptOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kBeganOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -83,6 +84,13 @@ void Ledger::mark_spent() const { word_at(memory(), kSpentOffset) = 1; }
 void Ledger::note_never_ran(AttemptId attempt) const {
   word_at(memory(), record_.role == Role::kSource ? kAttemptOffset : kFormerAttemptOffset) =
       attempt.value;
+}
+
+void Ledger::note_age_of_move(Duration age, Instant now) const {
+  const int64_t began = record_.started_unix_ms + (now - record_.started) / 1ms - age / 1ms;
+  // A frame that comes late makes it seem younger.
+  const std::atomic_ref word = word_at(memory(), kBeganOffset);
+  if (began > 0 && (word == 0 || std::cmp_less(began, word.load()))) word = began;
 }
 
 bool Ledger::is_spent(std::span<std::byte> memory) {

@@ -111,14 +111,37 @@ void Fence::update_reservations() {
   unlock_unheld();
 }
 
-Result<> Fence::take_to_open(const std::string& image) {
-  PF_TRY(take());
+Result<> Fence::take_to_boot() {
+  for (;; std::this_thread::sleep_for(kPatienceForBlackout)) {
+    PF_TRY(take());
+    if (!has_met_new_pause()) return {};
+    let_go();
+  }
+}
+
+// The lower half of a pause's number is its move's, and so the same at each place.
+bool Fence::has_met_new_pause() {
+  ScopedLock lock(mutex_);
+  const size_t known = met_pauses_.size();
+  for (const Place& place : places_) {
+    if (const Mark::Entry* pause = place.last_seen.find_pause(vm_))
+      met_pauses_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
+  }
+  return met_pauses_.size() > known;
+}
+
+Result<> Fence::take_image(const std::string& image) {
   ScopedLock lock(mutex_);
   auto is_it = [&](const Place& place) { return is_image_at(place.file, image); };
-  if (!image.empty() && std::ranges::none_of(places_, is_it)) {
-    places_.push_back({MarkFile(Kind::kImage, image), OwnEntry(vm_)});
-    PF_TRY(judge(places_.back(), take_at(places_.back())));
-  }
+  if (std::ranges::any_of(places_, is_it)) return {};
+  places_.push_back({MarkFile(Kind::kImage, image), OwnEntry(vm_)});
+  return judge(places_.back(), take_at(places_.back()));
+}
+
+Result<> Fence::take_to_open(const std::string& image) {
+  if (!image.empty()) PF_TRY(take_image(image));
+  PF_TRY(take_to_boot());
+  ScopedLock lock(mutex_);
   auto is_reserved = [this](const Place& place) { return place.file.is_reserved(vm_); };
   if (std::ranges::none_of(places_, is_reserved)) return {};
   return fail(kRefused,
@@ -220,12 +243,14 @@ Result<> Fence::check_below_as_saved() {
     return top.copies_below && top.copies_below < found && !came_first;
   };
   if (std::ranges::none_of(places_, knew_fewer)) return {};
-  auto has_copies = [&](const Place& one) {
-    return one.first_seen && one.first_seen->count_copies(vm_) > 0;
+  auto may_have_been_booted = [&](const Place& one) {
+    return one.first_seen && one.first_seen->count_copies(vm_) > 0 &&
+           !one.file.is_unchanged_since(move_.load().began_unix_ms);
   };
-  Place& booted = *std::ranges::find_if(places_, has_copies);
-  booted.stale_on = booted.file.file_system();
-  return check_fresh(booted);
+  const auto booted = std::ranges::find_if(places_, may_have_been_booted);
+  if (booted == places_.end()) return {};
+  booted->stale_on = booted->file.file_system();
+  return check_fresh(*booted);
 }
 
 Result<> Fence::check_not_stale() {
@@ -627,12 +652,13 @@ void Fence::name_copy_where_missing() {
   unlock_unheld();
 }
 
-// A VMM that locks its images itself may unplug one, whose file must not stay open.
+// A VMM that locks its images itself may unplug one, whose file must not stay open. But it lets go
+// of them in a pause, before the mark has the state.
 bool Fence::holds(const Place& place) const {
   if (place.file.kind() == Kind::kBackingImage || place.is_lent) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
-         place.is_left_unguarded;
+         place.is_left_unguarded || is_pausing_;
 }
 
 void Fence::unlock_unheld() {

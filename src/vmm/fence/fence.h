@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,8 +41,11 @@ class Fence {
   // it stands still, from its next step on. The second is such a step.
   void set_fragile(bool are_fragile) { has_fragile_disks_ = are_fragile; }
   void update_reservations();
-  // take() for a boot, before it opens that image, or any if this is empty. It also fails if they
-  // are reserved.
+  // take() for a boot. Nobody has the lock in a blackout, so a move first gets this long to end.
+  static constexpr Duration kPatienceForBlackout = 3s;
+  Result<> take_to_boot();
+  // The same before it opens that image, or any if this is empty. It also fails if they are
+  // reserved.
   Result<> take_to_open(const std::string& image = "");
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
@@ -152,6 +156,8 @@ class Fence {
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
   Result<> refuse_as_locked(const Place& place) const;
 
+  Result<> take_image(const std::string& image);
+  bool has_met_new_pause();
   Result<> try_to_take();
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
   std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
@@ -178,6 +184,7 @@ class Fence {
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
+  std::set<uint64_t> met_pauses_ PF_GUARDED_BY(mutex_);
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;

@@ -25,6 +25,12 @@ auto tells_of_below(uint32_t vm) {
   };
 }
 
+constexpr int kTimeShift = 4;
+
+bool tells_time(const Mark::Entry& entry) {
+  return entry.copy.digest % (1 << kTimeShift) == Copy::kTimeOfSave;
+}
+
 // In a number that has a serial.
 constexpr uint64_t kIsRandom = 2;
 constexpr uint64_t kUsesWholeLock = 4;
@@ -111,6 +117,14 @@ const Mark::Entry* Mark::find_saved(uint32_t vm, uint64_t digest, uint64_t move)
   return possible;
 }
 
+const Mark::Entry* Mark::find_pause(uint32_t vm) const {
+  for (const Entry& one : entries_) {
+    if (one.vm == vm && one.copy.digest == Copy::kStopped) break;
+    if (one.vm == vm && is_saved(one) && one.is_stale == 0) return &one;
+  }
+  return nullptr;
+}
+
 bool Mark::has_gained(uint32_t vm, const Mark& earlier) const {
   const Entry* entry = latest(vm);
   if (entry == nullptr || earlier.find(vm, entry->copy) != nullptr) return false;
@@ -124,17 +138,17 @@ bool Mark::shows_run_since(uint32_t vm, const Mark& earlier) const {
          only_copies().has_gained(vm, earlier);
 }
 
+bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
+  return std::ranges::any_of(entries_, [&](const Entry& one) {
+    return one.vm == vm && tells_time(one) && one.copy.digest >> kTimeShift > unix_ms;
+  });
+}
+
 // The library of 17adea34 names no moves.
 bool Mark::shows_last_run(uint32_t vm, uint64_t move) const {
-  bool has_stopped_since = false;
-  bool names_move = false;
-  for (const Entry& one : entries_) {
-    has_stopped_since |= one.vm == vm && one.copy.digest == Copy::kStopped;
-    if (one.vm != vm || !is_saved(one)) continue;
-    if (one.is_stale == 0 && !has_stopped_since) return false;
-    names_move |= one.is_of(move) || serial_of(one) == 0;
-  }
-  return names_move;
+  return find_pause(vm) == nullptr && std::ranges::any_of(entries_, [&](const Entry& one) {
+           return one.vm == vm && is_saved(one) && (one.is_of(move) || serial_of(one) == 0);
+         });
 }
 
 bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {
@@ -175,8 +189,9 @@ uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) c
 // A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
 size_t Mark::least_needed() const {
   auto needlessness = [&](const Entry& one) {
-    return std::tuple(one.vm == 0, one.is_stale != 0 && !is_saved(one) && serial_of(one) != 0,
-                      std::ranges::count(entries_, one.vm, &Entry::vm), one.is_stale != 0, &one);
+    const bool is_past = one.is_stale != 0 && !tells_time(one);
+    return std::tuple(one.vm == 0, is_past && !is_saved(one) && serial_of(one) != 0,
+                      std::ranges::count(entries_, one.vm, &Entry::vm), is_past, &one);
   };
   return std::ranges::max_element(entries_, {}, needlessness) - entries_.begin();
 }
@@ -206,6 +221,16 @@ void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {
   const auto* found = std::ranges::find_if(entries_, tells_of_below(vm));
   const Copy entry{found != entries_.end() ? found->copy.number : draw_number(0, {}),
                    digest >> 32 << 32 | copies << kCountShift | Copy::kBelow};
+  note(vm, entry);
+  entries_[index_of(vm, entry)].is_stale = 1;
+}
+
+void Mark::note_time_of_save(uint32_t vm, uint64_t unix_ms) {
+  if (!is_full()) return;
+  const auto* found = std::ranges::find_if(
+      entries_, [&](const Entry& one) { return one.vm == vm && tells_time(one); });
+  const Copy entry{found != entries_.end() ? found->copy.number : draw_number(0, {}),
+                   unix_ms << kTimeShift | Copy::kTimeOfSave};
   note(vm, entry);
   entries_[index_of(vm, entry)].is_stale = 1;
 }

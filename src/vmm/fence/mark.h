@@ -22,6 +22,8 @@ struct Copy {
   static constexpr uint64_t kBelow = 6;
   // No copy either: see Mark::note_stopped().
   static constexpr uint64_t kStopped = 8;
+  // In the lowest four bits: see Mark::note_time_of_save().
+  static constexpr uint64_t kTimeOfSave = 10;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
@@ -63,6 +65,8 @@ class Mark {
   const Entry* latest(uint32_t vm) const;
   // It passes over an equal state that is known to be another move's. `move` is 0 if it is unknown.
   const Entry* find_saved(uint32_t vm, uint64_t digest, uint64_t move) const;
+  // A state that has been saved, and that no VMM has resumed since.
+  const Entry* find_pause(uint32_t vm) const;
   // Only a mark that is full drops entries.
   bool is_full() const { return entries_.back().vm != 0; }
   // Whether the VM's latest entry was added after `earlier` was read.
@@ -71,6 +75,8 @@ class Mark {
   // The same for a copy's entry, or the latest of those has become stale: a run under 17adea34 adds
   // none.
   bool shows_run_since(uint32_t vm, const Mark& earlier) const;
+  // Whether note_time_of_save() has been told of a later time.
+  bool shows_save_since(uint32_t vm, uint64_t unix_ms) const;
   // Whether it saw the VM leave by that move, and every VMM that has had it since keeps this mark.
   bool shows_last_run(uint32_t vm, uint64_t move) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
@@ -94,6 +100,8 @@ class Mark {
   void note_stopped(uint32_t vm);
   // The sum of count_copies() over the backing images, as the state with that digest was saved.
   void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
+  // A mark that is full forgets states, so it keeps when the latest was saved.
+  void note_time_of_save(uint32_t vm, uint64_t unix_ms);
   // `number` is that of the one copy of the VM to be spared, or 0.
   void make_stale_but(uint32_t vm, uint64_t number);
 

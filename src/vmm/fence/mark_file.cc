@@ -1,6 +1,7 @@
 #include "vmm/fence/mark_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/xattr.h>
@@ -98,6 +99,15 @@ Result<> MarkFile::probe() const {
 int64_t MarkFile::file_system() const {
   struct statfs about{};
   return ::statfs(path_.c_str(), &about) == 0 ? about.f_type : 0;
+}
+
+bool MarkFile::is_unchanged_since(uint64_t unix_ms) const {
+  constexpr std::array<int64_t, 4> kLocal{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, TMPFS_MAGIC,
+                                          XFS_SUPER_MAGIC};
+  struct stat about{};
+  // A file system may round its times down to a second.
+  return std::ranges::count(kLocal, file_system()) > 0 && ::stat(path_.c_str(), &about) == 0 &&
+         std::cmp_less(about.st_ctime, unix_ms / 1000);
 }
 
 // A writer's lock that begins lower than ours is that of a VMM which locks whole images.

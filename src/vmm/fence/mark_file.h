@@ -30,6 +30,10 @@ class MarkFile {
   // The type of its file system, or 0. An unmounted directory has that of its mount point.
   int64_t file_system() const;
 
+  // Whether it is known that neither the file nor its mark has changed. Only on a local file system
+  // are its times by this host's clock.
+  bool is_unchanged_since(uint64_t unix_ms) const;
+
   // Who is in the way of the VM's lock. A reader's lock on the whole file hides any other.
   enum class Holder : uint8_t { kNobody, kAnotherVmm, kAReader, kAWriter };
 

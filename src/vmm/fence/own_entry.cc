@@ -15,6 +15,9 @@ bool OwnEntry::follow(const Mark& mark) {
     first_named_in_.reset();
   }
   const Mark::Entry* entry = find_in(mark);
+  // A state that it does not name was saved without this mark, unless another has been since.
+  if (entry == nullptr && copy_.number == 0 && copy_.digest != 0 && move_.began_unix_ms != 0)
+    return mark.shows_save_since(vm_, move_.began_unix_ms);
   if (entry == nullptr)
     return first_named_in_ && mark.is_full() && mark.has_gained(vm_, *first_named_in_);
   // From now on a later copy with the same state is not taken for this one.
@@ -55,7 +58,10 @@ void OwnEntry::note_pause(Mark& mark) {
 }
 
 // Only a new entry can have the move's id.
-void OwnEntry::note_save(Mark& mark, uint64_t digest) { add(mark, digest, move_.id); }
+void OwnEntry::note_save(Mark& mark, uint64_t digest) {
+  add(mark, digest, move_.id);
+  mark.note_time_of_save(vm_, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+}
 
 void OwnEntry::note_run(Mark& mark) {
   // Its source may keep no fence, and can still send the same state elsewhere.

@@ -11,6 +11,7 @@ struct Move {
   uint64_t id = 0;
   uint64_t resuming_attempt = 0;
   uint64_t attempt_that_never_ran = 0;
+  uint64_t began_unix_ms = 0;
 };
 
 // Follows the entry that stands for a VMM's copy in one mark. The copy has one from before its

@@ -76,7 +76,8 @@ pageferry_move LedgerNotes::move() {
   return {
       .id = read_word(ledger_, kMoveOffset),
       .resuming_attempt = is_sources_ ? 0 : attempt,
-      .attempt_that_never_ran = is_sources_ ? attempt : read_word(ledger_, kFormerAttemptOffset)};
+      .attempt_that_never_ran = is_sources_ ? attempt : read_word(ledger_, kFormerAttemptOffset),
+      .began_unix_ms = read_word(ledger_, kBeganOffset)};
 }
 
 bool LedgerNotes::is_spent() {

@@ -61,7 +61,7 @@ Result<> VmFence::begin() {
     find_disks();
     fence_->probe();
     if ((options_.flags & PAGEFERRY_INCOMING) != 0) return {};
-    if (options_.manager.ticket == 0) return fence_->take();
+    if (options_.manager.ticket == 0) return fence_->take_to_boot();
     fence_->handle_boot();  // A manager has started its VM already.
     return {};
   });
@@ -80,7 +80,9 @@ bool VmFence::has_missed_last_run(uint64_t move) {
 }
 
 void VmFence::set_move(const pageferry_move& move) {
-  if (fence_) fence_->set_move({move.id, move.resuming_attempt, move.attempt_that_never_ran});
+  if (fence_)
+    fence_->set_move(
+        {move.id, move.resuming_attempt, move.attempt_that_never_ran, move.began_unix_ms});
 }
 
 Result<> VmFence::before_pause() {

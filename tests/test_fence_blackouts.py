@@ -1,0 +1,55 @@
+"""A boot that comes in a blackout, on a host that the VM never left, gives the move time to end."""
+
+import signal
+
+import pytest
+import test_fence
+from counting import Counting
+from qemu.versions import QEMU
+from rig import RigError, wait_until
+from shims import preloading
+from staging import SMALL, Staged
+from support import is_stopped
+from test_fence import end
+from test_fence_changes import drive
+from test_qemu_fence import loaded
+from test_qemu_fence_boots import create
+
+pytestmark = pytest.mark.heavy
+storage = test_fence.storage
+
+
+@pytest.fixture
+def c(rig):
+    host = rig.host("c")
+    host.wrapper = preloading(rig, "stop_at_a_long_sleep.c")
+    return host
+
+
+def await_its_wait(host, process):
+    wait_until(lambda: is_stopped(process) or host.vms(), "the boot")
+    assert not host.vms()
+
+
+def test_on_the_c_api(rig, storage, a, b, c):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded")
+        boot = rig.vm(SMALL, name=move.vm.name).spawn(c)
+        await_its_wait(c, boot.process)
+        move.assert_moves()
+        boot.process.signal(signal.SIGCONT)
+        with pytest.raises(RigError, match="another VMM has locked"):
+            boot.wait("ready")
+
+
+def test_of_qemu(rig, a, b, c):
+    options = drive(create(rig.directory / "disk.qcow2"))
+    end(earlier := Counting(rig, c, QEMU, *options))
+    wait_until(lambda: not c.vms(), "its exit")
+    with loaded(rig, a, b, QEMU, options) as (_, arriving, move, relay):
+        await_its_wait(c, boot := earlier.start_again())
+        relay.release()
+        assert b.wait(move).outcome == "completed"
+    boot.signal(signal.SIGCONT)
+    assert boot.wait() == 5
+    arriving.await_counting()
