@@ -1,4 +1,4 @@
-"""The fence's directory, or an image, is on real GlusterFS, of which each host has a client of its own."""
+"""The fence is on real GlusterFS, of which each host has a client of its own."""
 
 import contextlib
 import fcntl

@@ -22,11 +22,10 @@ A number is even, and has a serial in its upper half. One bit says that [the VMM
 
 ## Entries that are no copy
 The format is frozen, but every digest of a state is odd, and 17adea34 only compares digests and makes entries stale. So even ones say other things:
-[the disks as waiting boots have read them](../bugs/ownership/waiting-boot-has-old-tables.md), [a lock that is lent](../bugs/ownership/failed-resume-lets-a-boot-in.md), and [what lay below at a save](../bugs/ownership/boot-below-a-snapshot.md). A full mark drops them first once they are stale.
+[the disks as waiting boots have read them](../bugs/ownership/waiting-boot-has-old-tables.md), [a lock that is lent](../bugs/ownership/failed-resume-lets-a-boot-in.md), and [what lay below at a save](../bugs/ownership/boot-below-a-snapshot.md). A full mark drops them first once they are stale, but for [the time of the latest save](../bugs/ownership/mark-forgets-a-state.md).
 
 ## Gaps that were weighed and left
 | gap | the cure, and why not |
 | --- | --- |
-| A state that is first loaded once 32 later entries have pushed its own out runs | To refuse every unnamed state at a full mark. That is also how a VM looks that comes from a host without a fence, or whose mark was restored, and it once [refused the only copy](../bugs/ownership/old-mark-refuses-the-only-copy.md) |
 | A managed VMM other than QEMU is not refused a boot | It attaches with its guest running, so it could only be paused for the other's lock. After a migration by its own means that lock is the source's, and the true VM would be paused |
 | Nothing checks that the storage is shared | A destination that lacks its source's entry could say so. So would each block migration, and it would tell nothing of a third host |

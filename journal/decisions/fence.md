@@ -58,5 +58,5 @@ No network file system was at hand. There each of the three steps opens, locks, 
 ## What it cannot do
 - Hosts that share nothing have no fence, and none is possible: an unseen boot looks just like none.
 - A QEMU without today's adapter, or a tool that writes the image, leaves no mark. Nor does a boot under another name. See [that bug](../bugs/ownership/writer-leaves-no-mark.md).
-- A state that is loaded only after 32 later pauses is no longer named, and runs. A copy that was named once stays stale.
+- A state that is loaded only after 32 later pauses is no longer named, and is [refused by its age](../bugs/ownership/mark-forgets-a-state.md), if that is known.
 - A VMM that is killed between the mark and the guest's first instruction has made the other copies stale. They are kept, and an operator can remove the mark.

@@ -10,6 +10,9 @@ Found by an independent tester, in two forms.
 
 **Fix.** A running VM whose image has another inode begins anew there. And a destination that read its backing images before the save ignores the count, since it sees any later boot for itself.
 
-**What is left,** by reading: a VMM that is started for a `retry` still goes by the count. Remove the mark of that base.
+**The second fix.** A VMM that is started for a `retry` still went by the count. It now passes over a base on a local file system whose ctime is from before [the move began](mark-forgets-a-state.md), since any mark changes that.
+Inode numbers were weighed, but the mark has no room for those of a chain, and some storage gives each host its own.
+
+**What is left.** It still goes by the count if that base is on a network file system, whose clock is not this host's, or has been touched or relabelled since. Remove the mark of that base.
 
 **Tests.** `test_a_backup_that_was_tried_out_can_be_plugged_in` and the one before it in [test_fence_changes.py](../../../tests/test_fence_changes.py).

@@ -12,6 +12,9 @@ Found by an independent tester. A VM had two disks, and writes to the second hun
 
 **The second fix,** for storage that begins to hang between the two writes. The destination's ledger outlives its VMM, and proves that it never ran the VM. Its agent already told the source so. Now the destination's entry has its attempt's id, and the source's agent passes the proof on to its VMM. That counts as fresh if the only entry after its own is that attempt's, and is still fresh. No operator's word can stand in for the proof.
 
-**What is left.** A destination that loses power there, or a boot that dies there, leaves no proof. No write is atomic with the guest's first instruction, so that has to refuse a sound copy or admit a stale one. The proof also reaches only the source's own VMM, and not that of a `retry`, for which no cure was built. The copy is kept, and removing the mark frees it.
+**The third,** for a `retry`, whose VMM is at the destination. The agent there has that proof in its history, and now passes it on in the next attempt's ledger. We had thought that the source would have to send it. `Hello.after` names the attempt, but is no proof: a `take-back` on a false word sets it too.
 
-**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.
+**What is left.** A destination that loses power there, or a boot that dies there, leaves no proof, and no fix is possible: a death just before the guest's first instruction and one just after it leave the same bytes on the storage. So the fence has to refuse a sound copy or admit a stale one.
+A `retry --to` another host does not get the proof, which would take a new version of the wire. That was not built. In each case the copy is kept, and removing the mark frees it.
+
+**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` and the two after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.

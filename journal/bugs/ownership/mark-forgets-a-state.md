@@ -1,13 +1,21 @@
 # A state that the mark no longer names runs
 
-**Open.** Found by reading, and then shown. No cure was built.
+**Partly fixed.** Cost: one entry of a full mark, and a word of the ledger.
 
-A copy was kept for `retry`. The VM was booted afresh, moved 33 times and stopped. A `retry`, on a false word, then ran the old copy.
+Found by reading, and then shown. A copy was kept for `retry`. The VM was booted afresh, moved 33 times and stopped. A `retry`, on a false word, then ran the old copy.
 
 **Cause.** The mark has 32 entries. A VMM that has seen its entry can tell that it was pushed out, but one that loads the state only later cannot.
 
-**What was weighed.** To refuse a state that a full mark does not name would refuse every VM that comes from a host without that fence. A larger mark only moves the limit. The source could send its entry's number with the machine's traits, but the destination would also have to know that both read the same mark.
+**Fix.** A full mark also keeps the time of the VM's latest save. A destination knows how long ago its move began, from the source's heartbeats. If the mark does not name its state, but has seen a save since then, the VM has gone on without this copy.
+Only this corner rests on clocks. One that is behind by as long as those 30 moves took admits the copy, as before. One that is ahead by more than the time between two moves can refuse a state that was saved without the fence.
 
-`abandon` a kept copy once the VM has run elsewhere.
+| not chosen | why |
+| --- | --- |
+| To refuse a state that a full mark does not name | That is also how a VM looks that comes from a host without that fence |
+| A larger mark | It only moves the limit |
+| To drop first the states that were resumed and have moved on | So does that, and a source that never heard of the ending still has such a state |
+| To send the entry's number with the machine's traits | The destination would also have to know that both read the same mark |
 
-**Test.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**What is left.** A file from `virsh save` does not say when it was written, so it runs after about 30 later moves. So does a state at a destination with the last release's agent.
+
+**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py).

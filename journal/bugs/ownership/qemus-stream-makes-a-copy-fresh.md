@@ -19,6 +19,9 @@ These had been rejected, by reading QEMU 7.2 and 10:
 | The spare bytes of the section `globalstate`, which every QEMU ignores | The variable is static, so its address could be had only from QEMU's machine code |
 | "Was streamed" in the source's entry, which the next QEMU takes for its own | A revert to a snapshot with memory looks the same, and is sound. So does a restore on disks that were rolled back |
 
+**Three more,** found by two independent testers. Only a `cont` or `migrate` looked the stream up. So a move by pageferry made a stale restored domain fresh, and a write by a sound one outdated its own stream before it had looked. The pause and that write now look first.
+And a suspended domain never ran on, so its snapshot passed for a save. A snapshot of its disks now withdraws the digest too.
+
 **What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry.
 
-**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the one after it.
+**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the four after it.

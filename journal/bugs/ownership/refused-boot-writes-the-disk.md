@@ -20,6 +20,10 @@ It now [stands ahead of `open64()`](../../../src/vmm/qemu/open_hook.h) until the
 | A hook in the driver's table | Its functions are static, and their places differ in each version |
 | To refuse every boot while an agent is down | That refuses the failover of every VM that its images fence |
 
+**Fourth bug.** A boot whose fence [has missed the last run](unfenced-vm-is-recorded-as-fenced.md), as without its mount, told the agent so only as it attached. No hook sees a disk on NBD or RBD being opened, so the look has to come before QEMU starts.
+On a host that the VM has left, `pageferry run` now reads the directory's mark, and that of every file that its command line or a `-readconfig` [could name](../../../src/vmm/qemu/named_files.h). A guess is enough here, since the adapter still has the last word: a name too many leaves the refusal to that, and one too few costs an operator's word.
+To look only at the directory would have refused the failover of every VM that its images fence.
+
 **What is left.** For a VM without any fence, an agent of 17adea34 does not know the question, and still refuses late. So does any agent if the VM is started elsewhere between the question and the attach. An image that an operator plugs in is opened unasked.
 
-**Tests.** [test_qemu_fence_boots.py](../../../tests/test_qemu_fence_boots.py).
+**Tests.** [test_qemu_fence_boots.py](../../../tests/test_qemu_fence_boots.py), and the last two of [test_unlocked_images.py](../../../tests/test_unlocked_images.py).

@@ -18,7 +18,7 @@ Found by an independent tester, with a fence directory and a qcow2 on storage wi
 - A boot by 17adea34 heeds no reservation, and storage may drop one. So such a copy also reads the mark every 2 s. Once stale, it pauses its jobs and closes its exports. Until then both write, as [after a dropped lock](storage-drops-the-lock.md).
 - A command that changes the tables counts as a run. A boot that waited with `-S` used to start with the tables from before a resize.
 
-A QEMU that itself waits with `-S` has no copy, so what it writes at a command [leaves no mark](writer-leaves-no-mark.md).
+A QEMU that itself waits with `-S` had no copy, which was [another bug](copy-that-never-ran-writes.md).
 
 We thought of clearing QEMU's flag for writing on every node, which fails any write in any driver. By its source, QEMU would abort when a job's end then changes permissions, so that was not built.
 

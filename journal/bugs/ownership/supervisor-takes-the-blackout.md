@@ -1,6 +1,6 @@
 # A supervisor's boot gets into the blackout of a later move
 
-**Partly fixed.** Cost: such a refusal makes the record firm, so a later failover to that host needs an operator's word.
+**Partly fixed.** Cost: such a refusal makes the record firm, so a later failover to that host needs an operator's word. A boot after a move that is stuck, or after `virsh save`, takes 3 s longer.
 
 Found by an independent tester's random histories. A fenced VM had left a host whose supervisor restarted it every 100 ms. While an agent on its way was down, a boot got in at the VM's next move, and both live copies were stale.
 
@@ -8,6 +8,10 @@ Found by an independent tester's random histories. A fenced VM had left a host w
 
 **Fix.** A boot that finds a fresh saved state [is not left to the fence](unfenced-vm-is-recorded-as-fenced.md). QEMU used to let go of the lock at the stop, before there is such a state, and now keeps it until the save.
 
-**What is left.** A host without a record still admits a boot in the blackout, which is how a VM is failed over whose move has lost both hosts. By reading, where QEMU's own locks stand in for ours, there is also the moment between their release and the mark of the save.
+**The second fix,** for a host without a record. A boot that finds a saved state which nobody has resumed lets go of the lock, and gives that move 3 s to end. It does so again for each new pause. And QEMU now also holds our lock on its images from just before the stop until the save, since it lets go of its own in between.
 
-**Tests.** `test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move` in [test_departures.py](../../../tests/test_departures.py), and `test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**What was weighed.** A paused VMM could reserve the VM, as it does a qcow2 with lazy refcounts. But the last release lets a boot win over a move that is stuck, and failover software counts on that.
+
+**What is left.** So a boot still wins over a blackout that lasts longer, as in a cut. By reading, it also does between libvirt's resume and its `cont`, where only a directory guards the disks.
+
+**Tests.** [test_fence_blackouts.py](../../../tests/test_fence_blackouts.py), `test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move` in [test_departures.py](../../../tests/test_departures.py), and `test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
