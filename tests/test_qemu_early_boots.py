@@ -69,21 +69,23 @@ def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(
 
 
 @pytest.mark.parametrize("when", ["at once", "during the call"])
-def test_a_cont_takes_effect_only_once_the_vm_is_attached(rig, a, qemu, when):
+@pytest.mark.parametrize("option, cont", [("-monitor", b"cont\n"), ("-gdb", b"$c#63")])
+def test_a_cont_takes_effect_only_once_the_vm_is_attached(rig, a, qemu, when, option, cont):
     pipe = rig.directory / "monitor"
     for end in ("in", "out"):
         os.mkfifo(f"{pipe}.{end}")
     with open(f"{pipe}.in", "r+b", 0) as monitor:
         stall(a)
         if when == "at once":
-            monitor.write(b"cont\n")
-        vm = Counting(rig, a, qemu, "-S", "-monitor", f"pipe:{pipe}", attaches=False)
+            monitor.write(cont)
+        vm = Counting(rig, a, qemu, "-S", option, f"pipe:{pipe}", attaches=False)
         await_call(vm)
         if when == "during the call":
-            monitor.write(b"cont\n")
+            monitor.write(cont)
         # On a slow machine the call may be given up, and then the VM boots without the agent.
-        assert not happens(lambda: has_run(vm), 0.5) or "does not answer" in vm.log.read_text()
+        is_held = not happens(lambda: has_run(vm), 0.5) or "does not answer" in vm.log.read_text()
         a.resume()
+        assert is_held
         vm.await_counting()
 
 

@@ -28,6 +28,17 @@ void hook_reset() {
                                                    nullptr);
 }
 
+// QEMU's main thread keeps the big lock until it has acted on this. A debugger is told of no stop
+// for a snapshot, and so goes on waiting.
+void stop_before_any_vcpu_runs() {
+  constexpr int kRunStateSaveVm = 10;
+  auto* prepare = exported<void()>("qemu_system_vmstop_request_prepare");
+  auto* request = exported<void(int state)>("qemu_system_vmstop_request");
+  if (prepare == nullptr || request == nullptr) ::_exit(EXIT_FAILURE);  // There is no VM yet.
+  prepare();
+  request(kRunStateSaveVm);
+}
+
 }  // namespace
 
 Result<> Gate::install() {
@@ -43,6 +54,7 @@ Result<> Gate::install() {
   on_run_state(
       [](void* gate, bool running, int) {
         if (!running) return;
+        if (static_cast<Gate*>(gate)->puts_off_start()) return stop_before_any_vcpu_runs();
         static_cast<Gate*>(gate)->pass("start");
         static_cast<Gate*>(gate)->commands_.handle_start();
       },
@@ -75,6 +87,12 @@ bool Gate::puts_off_cont() {
   bool puts_off = boot_ == Boot::kInspected || saves();
   has_put_off_cont_ |= puts_off;
   return puts_off;
+}
+
+bool Gate::puts_off_start() {
+  ScopedLock lock(mutex_);
+  has_put_off_cont_ |= boot_ == Boot::kInspected;
+  return boot_ == Boot::kInspected;
 }
 
 bool Gate::take_put_off_cont() {

@@ -44,6 +44,8 @@ class Gate {
 
   // Notes a `cont`, if this is a time at which one is put off.
   bool puts_off_cont();
+  // The same for a start by no command, such as a debugger's, which QEMU has already begun.
+  bool puts_off_start();
   // Whether one has been noted since the last call.
   bool take_put_off_cont();
 
