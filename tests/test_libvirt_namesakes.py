@@ -9,11 +9,12 @@ from libvirt import Cloud, LoadedDomain
 from rig import wait_until
 from test_libvirt import booted, held_at_the_offer
 from test_libvirt_fleet import NATIVE
-from test_libvirt_handover import start_a_namesake
+from test_libvirt_handover import held_before_the_offer, start_a_namesake
 from test_libvirt_second_attempt import (
     await_domain,
     await_the_question,
     hooked,
+    kill,
     kill_both,
     xml_of,
 )
@@ -39,6 +40,53 @@ def test_a_kept_domain_is_brought_back_after_another_of_its_name(rig, namesake):
     assert alpha.agent.wait("db1").outcome == beta.agent.wait("db1").outcome == "completed"
     beta.virsh("resume", "db1")
     domain.audit()
+
+
+def send_one(cloud, source, destination, **definition):
+    start_a_namesake(cloud, source, **definition)
+    wait_until(lambda: any(vm.presence_id for vm in source.agent.vms().values()), "it to attach")
+    wait_until(lambda: "db1" not in destination.virsh("list", "--all"), "the name to be free")
+    source.virsh("migrate", "--live", "db1", destination.uri)
+    wait_until(lambda: "completed" in [m.outcome for m in destination.agent.migrations()], "its end")
+
+
+@pytest.mark.parametrize("way", ["comes", "goes"])
+@pytest.mark.parametrize("is_another", [True, False])
+def test_also_if_that_one_moves_by_pageferry(rig, way, is_another):
+    alpha, beta, gamma = hooked(cloud := Cloud(rig), "alpha", "beta", "gamma")
+    domain = booted(cloud)
+    same = "" if is_another else f"<uuid>{alpha.virsh('domuuid', 'db1')}</uuid>"
+    held_at_the_offer(domain, alpha, beta)
+    kill_both(alpha, beta)
+    await_the_question(alpha)
+    kept = alpha.agent.status("db1").id
+    source, destination = (gamma, alpha) if way == "comes" else (alpha, gamma)
+    send_one(cloud, source, destination, more=same)
+    destination.virsh("destroy", "db1")
+    wait_until(lambda: not alpha.agent.vms(), "the agent to notice")
+    await_domain(cloud, beta, xml_of(beta, "migrate"))
+    said = alpha.agent.cli("retry", kept, "--not-started-elsewhere")
+    if not is_another:
+        assert said.returncode == 5 and ("is stale" in said.stderr or "ended" in said.stderr), said
+        return
+    assert said.returncode == 0, said
+    assert alpha.agent.wait(kept).outcome == beta.agent.wait(kept).outcome == "completed"
+    beta.virsh("resume", "db1")
+    domain.audit()
+
+
+def test_an_old_copy_is_not_handed_over_once_the_domain_has_come_here_again(rig):
+    alpha, beta, gamma = (cloud := Cloud(rig)).hosts("alpha", "beta", "gamma")
+    domain = booted(cloud)
+    same = f"<uuid>{alpha.virsh('domuuid', 'db1')}</uuid>"
+    held_before_the_offer(domain, alpha, beta)
+    old = alpha.agent.status("db1").id
+    alpha.agent.set_max_rate(0.001, old)
+    alpha.agent.set_max_rate(0)
+    kill(alpha)
+    send_one(cloud, gamma, alpha, more=same)
+    alpha.agent.set_max_rate(0, old)
+    assert alpha.agent.wait(old).outcome == "lost"
 
 
 def start_one_before_the_keeper_attaches(cloud, domain, alpha, beta, **definition):

@@ -114,6 +114,16 @@ bool Authenticator::sign_boot(const VmmSession& vmm, MigrationId move) const {
   return std::ranges::count(vmm::move_notice::signatures(socket, to_string(move)), uuid) > 0;
 }
 
+// libvirt's files are left alone unless a move of that name is open, which is rare.
+void Authenticator::sign_arrival(const VmmSession& vmm) const {
+  const std::filesystem::path& socket = config_.local.vmm_socket;
+  if (auto open = vmm::move_notice::of_vm(socket, vmm.name()); !open || open->empty()) return;
+  Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vmm.name(), /*only_booted=*/false);
+  vmm::move_notice::note_managed_boot(
+      socket, vmm.name(), vmm.presence_id(),
+      uuids && uuids->size() == 1 ? to_text(uuids->front()) : std::to_string(vmm.ticket().value));
+}
+
 Result<bool> Authenticator::is_job_over(const VmmSession& vmm, Role role,
                                         const std::function<bool()>& is_moot) const {
   std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vmm.name(), vmm.pid()));

@@ -37,10 +37,12 @@ struct Host {
   // As Authenticator::is_job_over().
   using IsJobOver =
       std::function<Result<bool>(const VmmSession&, Role, const std::function<bool()>&)>;
+  // As Authenticator::sign_arrival().
+  using SignArrival = std::function<void(const VmmSession&)>;
 
   Host(const Config& configuration, std::optional<TlsContext> identity,
        VmRegistry::Authenticate authenticate, TicketOf find_ticket, NamesakeOf find_namesake,
-       IsJobOver ask_of_job)
+       IsJobOver ask_of_job, SignArrival sign)
       : config(configuration),
         tls(std::move(identity)),
         history(History::open(config.state_dir, History::kKeptEnded,
@@ -49,7 +51,8 @@ struct Host {
         vms(std::move(authenticate), owners_in(config)),
         ticket_of(std::move(find_ticket)),
         namesake_of(std::move(find_namesake)),
-        is_job_over(std::move(ask_of_job)) {}
+        is_job_over(std::move(ask_of_job)),
+        sign_arrival(std::move(sign)) {}
 
   static std::vector<uid_t> owners_in(const Config& config) {
     std::vector<uid_t> users;
@@ -95,6 +98,7 @@ struct Host {
   const TicketOf ticket_of;
   const NamesakeOf namesake_of;
   const IsJobOver is_job_over;
+  const SignArrival sign_arrival;
   Launcher launcher{config.launcher.command, config.local.vmm_socket};
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};

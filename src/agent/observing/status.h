@@ -19,7 +19,10 @@ class StatusWriter {
  public:
   StatusWriter(std::string vm, const Ledger& ledger, bool tls);
 
-  void set_presence_id(uint32_t id) { fixed_.set_presence_id(id); }
+  void set_vmm(uint32_t presence_id, Ticket ticket) {
+    fixed_.set_presence_id(presence_id);
+    fixed_.set_vmm_ticket(ticket.value);
+  }
   v1::Migration write(const Summary& summary, Instant now);
 
  private:

@@ -31,6 +31,7 @@ struct Move {
   std::pair<uint64_t, int64_t> place;  // Among this host's migrations.
   VmmId vmm = 0;                       // Once it has one.
   bool is_managed = false;
+  Ticket vmm_ticket;  // Zero if it is not known.
 
   Phase phase = Phase::kUnknown;
   Outcome outcome = Outcome::kNone;

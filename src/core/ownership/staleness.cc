@@ -10,13 +10,18 @@ namespace {
 
 using Error::Kind::kRefused;
 
+bool is_later_move_of_it(const Move& other, const Move& copy) {
+  const bool are_known = other.vmm_ticket != Ticket{} && copy.vmm_ticket != Ticket{};
+  return copy.began_before(other) && (!are_known || other.vmm_ticket == copy.vmm_ticket);
+}
+
 // Another host has begun to send the VM here. That could be a clash of names, so it refuses an
 // operator's order, but ends no copy.
 bool suggests_stale(const Move& other, const Move& copy) {
   // A copy at a destination may itself be why that move has found no VMM.
   bool has_begun_here =
       (other.vmm != 0 || copy.role == Role::kDestination) && !other.is_managed && !copy.is_managed;
-  return other.id != copy.id && copy.began_before(other) &&
+  return other.id != copy.id && is_later_move_of_it(other, copy) &&
          (has_begun_here || other.outcome == Outcome::kLost);
 }
 
@@ -36,7 +41,7 @@ std::unexpected<Error> refuse_as_stale(const Move& copy) {
 }  // namespace
 
 bool shows_stale(const Move& other, const Move& copy) {
-  return copy.began_before(other) &&
+  return is_later_move_of_it(other, copy) &&
          (other.role == Role::kSource || other.phase == Phase::kPostcopy ||
           other.outcome == Outcome::kCompleted);
 }

@@ -35,6 +35,15 @@ TEST(Staleness, ButNotItsOwnVmmNorOneThatLeavesNorAnEarlierMove) {
   EXPECT_FALSE(has_run_since(copy, {.boot_is_noted = true}));
 }
 
+TEST(Staleness, NorAMoveThatIsKnownToBeOfAnotherVm) {
+  Move copy = paused(kSource), other = later(kSource);
+  copy.vmm_ticket = {1};
+  for (uint64_t ticket : {0, 1, 2}) {
+    other.vmm_ticket = {ticket};
+    EXPECT_EQ(has_run_since(copy, {.history = {other}}), ticket != 2);
+  }
+}
+
 TEST(Staleness, OnlyAnEndingThatLeavesNoDoubtRemovesTheRecordOfADeparture) {
   const Instant once(1s);
   EXPECT_TRUE(has_kept_vm_here({.stage = Stage::kCancelled, .paused = once}));
