@@ -39,29 +39,31 @@ v1::Facts Notes::heard() const {
   std::string notes;
   {
     ScopedLock lock(mutex_);
-    notes = heard_;
+    notes = latest_.notes;
   }
   return parse_facts(notes);
 }
 
 Instant Notes::peers_edge() {
-  std::string notes;
-  Instant heard_at;
-  {
-    ScopedLock lock(mutex_);
-    notes = heard_;
-    heard_at = heard_at_;
-  }
-  v1::Facts facts = parse_facts(notes);
+  read(&Notes::at_handover_);
+  read(&Notes::latest_);
+  ScopedLock lock(mutex_);
+  return peers_edge_ == kNever ? kNever : peers_edge_ - round_trip_.value_or(0s) / 2;
+}
+
+void Notes::read(Heard Notes::*which) {
+  ScopedLock lock(mutex_);
+  const Heard heard = this->*which;
+  lock.unlock();
+  const v1::Facts facts = parse_facts(heard.notes);
   Duration since(std::min(facts.since_edge_ns(), kLongestNs));
   Duration round_trip(std::min(facts.source().round_trip_ns(), kLongestNs));
-  ScopedLock lock(mutex_);
-  if (since > 0s) peers_edge_ = std::min(peers_edge_, heard_at - since);
+  lock.lock();
+  if (since > 0s) peers_edge_ = std::min(peers_edge_, heard.at - since);
   // An agent that has just restarted has yet to see a quick one.
   if (round_trip > 0s) round_trip_ = std::min(round_trip, round_trip_.value_or(round_trip));
   if (facts.blackout_ns() > 0)
     peers_blackout_ = Duration(std::min(facts.blackout_ns(), kLongestNs));
-  return peers_edge_ == kNever ? kNever : peers_edge_ - round_trip_.value_or(0s) / 2;
 }
 
 Duration Notes::peers_blackout() const {
@@ -113,8 +115,10 @@ void Notes::take_from(const wire::Frame& frame) {
       status->stage == wire::Stage::kCopying || status->stage == wire::Stage::kPausing;
   if (heard_pause_ && is_of_precopy) return;
   heard_pause_ = status->stage >= wire::Stage::kPaused;
-  heard_ = status->notes;
-  heard_at_ = now();
+  latest_.notes = status->notes;
+  latest_.at = now();
+  if (status->stage == wire::Stage::kHandedOver && at_handover_.notes.empty())
+    at_handover_ = latest_;
   heard_last_ = has_ended(status->stage);
 }
 

@@ -34,7 +34,8 @@ class Notes {
   using FindEdges = std::function<Edges(wire::Stage)>;
 
   explicit Notes(FindEdges find_edges = {}) : find_edges_(std::move(find_edges)) {
-    heard_.reserve(kMaxNotesBytes);
+    latest_.notes.reserve(kMaxNotesBytes);
+    at_handover_.notes.reserve(kMaxNotesBytes);
   }
 
   void publish(const v1::Facts& facts);
@@ -42,7 +43,7 @@ class Notes {
   v1::Facts heard() const;
   // The latest that the source can have stopped the VM, or the destination resumed it, by this
   // host's clock, if a source's notes take half a round trip. It goes by all notes that were the
-  // latest at some call.
+  // latest at some call, and by the first of the handover.
   Instant peers_edge();
   // The destination's figure in the last of those notes that had one, or else 0.
   Duration peers_blackout() const;
@@ -59,13 +60,21 @@ class Notes {
   void take_from(const wire::Frame& frame);
 
  private:
+  struct Heard {
+    std::string notes;
+    Instant at;
+  };
+
+  void read(Heard Notes::*which);
+
   const FindEdges find_edges_;
   std::atomic<uint16_t> peer_version_ = 0;
   mutable CheckedMutex mutex_;
   std::shared_ptr<const std::string> own_ PF_GUARDED_BY(mutex_);
   bool unsent_ PF_GUARDED_BY(mutex_) = false;
-  std::string heard_ PF_GUARDED_BY(mutex_);
-  Instant heard_at_ PF_GUARDED_BY(mutex_);
+  Heard latest_ PF_GUARDED_BY(mutex_);
+  // These come before the resume, so by them no blackout is shorter than its source has seen it.
+  Heard at_handover_ PF_GUARDED_BY(mutex_);
   Instant peers_edge_ PF_GUARDED_BY(mutex_) = kNever;
   std::optional<Duration> round_trip_
       PF_GUARDED_BY(mutex_);  // The shortest that a source has told.
