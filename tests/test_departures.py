@@ -13,7 +13,7 @@ from qemu.versions import QEMU
 from relay import Relay, nothing
 from released import BOTH_WAYS, ROOT, install, taken_from
 from rig import RigError, wait_until
-from staging import SMALL, Staged
+from staging import SMALL, Staged, restart
 from support import assert_runs_on, spec
 from test_boot_guard import await_no_notice
 from test_fence import end, moved, why_no_fence
@@ -227,6 +227,85 @@ def test_an_upgrade_or_a_rollback_forgets_nothing(rig, b, programs, ages):
     a.start()
     end(boot(rig, back, a))
     assert_no_boot(rig, away, a, "has moved to b and runs there")
+
+
+def replace(host, folder):
+    install(host, folder)
+    restart(host)
+
+
+@pytest.mark.parametrize("point", ["finish", "postcopy"])
+def test_nor_a_move_that_the_last_release_has_left_open(rig, programs, point):
+    with taken_from(rig, programs["released"]):
+        move = Staged(rig, a := rig.host("a"), rig.host("b"))
+    with move:
+        move.reach(point)
+        lose_power(a), a.kill_keepers(), end(move.leaving)
+        move.go_on()
+        a.programs, a.agent = programs["today"], programs["today"] / "pageferry-agent"
+        a.start()
+        if point == "finish":
+            wait_until(lambda: a.status(move.id).outcome == "completed", "a to have asked b")
+        assert_no_boot(rig, move, a, "has moved to b and runs there")
+
+
+@pytest.mark.parametrize("then", ["stays", "leaves again"])
+def test_a_return_during_a_rollback_counts(rig, a, b, programs, then):
+    trip = Trip(rig, a, b)
+    replace(a, programs["released"])
+    back = moved(trip.vm, b, a)
+    if then == "stays":
+        replace(a, programs["today"])
+        b.kill(), end(back)
+        return assert_runs_on(boot(rig, trip, a))
+    there = trip.vm.expect(c := rig.host("c"))
+    with contextlib.closing(Relay(a, c)) as relay:
+        relay.let_hear(source=Stage.HANDED_OVER)
+        move = a.migrate(trip.vm.name, relay, 1).id
+        there.wait("resumed")
+        replace(a, programs["today"])
+        relay.release()
+        assert a.wait(move).outcome == "completed"
+        await_no_notice(a)
+        assert_no_boot(rig, trip, a, "has moved to c and runs there")
+
+
+def test_a_link_of_the_last_release_is_only_a_lead_once_the_vm_has_come_back(rig, a, programs):
+    with taken_from(rig, programs["released"]):
+        b, c = rig.host("b"), rig.host("c")
+    trip = Trip(rig, b, c, a)
+    replace(b, programs["today"])
+    end(moved(trip.vm, a, b))
+    await_no_notice(a)
+    c.kill()
+    assert_runs_on(boot(rig, trip, a))
+
+
+@pytest.mark.parametrize("is_fenced", [True, False])
+def test_a_failover_to_a_source_that_was_upgraded_in_postcopy(rig, programs, monkeypatch, is_fenced):
+    if is_fenced:
+        share_a_fence(rig, monkeypatch)
+    with taken_from(rig, programs["released"]):
+        move = Staged(rig, a := rig.host("a"), b := rig.host("b"))
+    with move:
+        end(move.reach("postcopy").leaving)
+        replace(a, programs["today"])
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        await_no_notice(a)
+        b.kill(), end(move.arriving)
+        if not is_fenced:
+            return assert_no_boot(rig, move, a, "has not ruled that out")
+        assert_runs_on(boot(rig, move, a))
+
+
+def test_the_released_library_is_not_taken_to_have_booted_for_its_early_lock(rig, a, b, programs):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        a.kill(), a.kill_keepers(), end(move.leaving)
+        a.start()
+        with taken_from(rig, programs["released"]):
+            assert_no_boot(rig, move, a, "would run twice")
 
 
 def assert_is_no_second_copy(rig, trip, host):

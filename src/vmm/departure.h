@@ -32,6 +32,8 @@ struct Departure {
     if (refuses == Refuses::kUnlessFenced) refuses = Refuses::kUnlessDenied;
   }
   bool needs_denial() const { return refuses >= Refuses::kUnlessDenied; }
+  // Unless the VM has come back since, such a link may tell of its latest move.
+  bool is_of_last_release() const { return refuses == Refuses::kIfItRuns && move.empty(); }
   bool operator==(const Departure&) const = default;
 
   std::string text() const;

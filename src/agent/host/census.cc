@@ -105,18 +105,8 @@ class VmmUsers {
 // Threads inherit their process's name, and a stranger can choose that of a setuid program.
 Result<int> count_library_threads(const Process& process) {
   if (process.threads < 2 || process.name == vmm::kPresenceThread) return 0;
-  std::string tasks = fmt::format("/proc/{}/task", process.pid);
-  // A listing can skip a thread while another exits.
-  std::vector<int> threads = PF_TRY(numbers_in(tasks));
-  std::ranges::copy(PF_TRY(numbers_in(tasks)), std::back_inserter(threads));
-  std::ranges::sort(threads);
-  threads.erase(std::ranges::unique(threads).begin(), threads.end());
-  int count = 0;
-  for (int thread : threads) {
-    std::string name = PF_TRY(read_proc(fmt::format("{}/{}/comm", tasks, thread)));
-    count += name == fmt::format("{}\n", vmm::kPresenceThread) ? 1 : 0;
-  }
-  return count;
+  const std::vector<std::string> names = PF_TRY(thread_names_of(process.pid));
+  return static_cast<int>(std::ranges::count(names, vmm::kPresenceThread));
 }
 
 bool is_alike(const v1::AdmittedVmms::Vmm& vmm, const Process& process) {

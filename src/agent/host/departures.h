@@ -41,7 +41,7 @@ class Departures {
 
   // A VM of that name has come. Unless it is from the host that the record names, it may be
   // another, so the record stays as a lead.
-  Result<> note_arrival(const std::string& vm, std::string_view from);
+  Result<> note_arrival(const std::string& vm, const std::string& move, std::string_view from);
   // That move has ended, and the VM cannot have left.
   void forget_move(const std::string& vm, const std::string& move);
   // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.

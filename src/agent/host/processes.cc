@@ -50,4 +50,20 @@ fs::path root_of_host(const Config& config) {
   return root;
 }
 
+Result<std::vector<std::string>> thread_names_of(pid_t process) {
+  std::string tasks = fmt::format("/proc/{}/task", process);
+  // A listing can skip a thread while another exits.
+  std::vector<int> threads = PF_TRY(numbers_in(tasks));
+  std::ranges::copy(PF_TRY(numbers_in(tasks)), std::back_inserter(threads));
+  std::ranges::sort(threads);
+  threads.erase(std::ranges::unique(threads).begin(), threads.end());
+  std::vector<std::string> names;
+  for (int thread : threads) {
+    std::string name = PF_TRY(read_proc(fmt::format("{}/{}/comm", tasks, thread)));
+    if (name.ends_with('\n')) name.pop_back();
+    names.push_back(std::move(name));
+  }
+  return names;
+}
+
 }  // namespace pageferry

@@ -13,6 +13,7 @@ namespace pageferry {
 // What /proc tells of a process that has gone is empty.
 Result<std::string> read_proc(const std::string& path);
 Result<std::vector<int>> numbers_in(const std::string& path);
+Result<std::vector<std::string>> thread_names_of(pid_t process);
 
 // The whole machine, unless its boot id is not the kernel's, as where many hosts share one kernel.
 std::filesystem::path root_of_host(const Config& config);

@@ -11,7 +11,9 @@ namespace pageferry {
 // those leave only a lead, and can do without.
 inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, bool is_picked_up) {
   using enum vmm::Departure::Refuses;
-  const auto unless_managed = vm.why_no_fence() == "" ? kUnlessFenced : kUnlessDenied;
+  // A VMM that has gone tells of no fence. If it had none, no mark names this move.
+  const bool may_have_fence = vm.why_no_fence().value_or(is_picked_up ? "" : "untold").empty();
+  const auto unless_managed = may_have_fence ? kUnlessFenced : kUnlessDenied;
   Result<> noted =
       host.departures.note(vm.name(),
                            {.move = to_string(move.id),
