@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known import known_issue, the_known_issue
 from rig import procfs, wait_until
 from rig.network import loopback_address
 from shims import preloading
@@ -212,6 +213,17 @@ def test_a_vmm_that_dies_before_it_resumes_the_vm_leaves_it_at_the_source(rig, a
             assert not b.status(move.id).outcome
         move.assert_stays("failed")
         assert b.wait(move.id).outcome == "failed"
+
+
+@known_issue("a VMM that dies after its note of a resume may have run the VM, for all that is known")
+def test_so_does_one_that_dies_just_before_the_first_instruction(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("resume").arriving.process.kill()
+        move.go_on()
+        assert not move.arriving.events("resumed")
+        outcome = a.wait(move.id).outcome
+        with the_known_issue():
+            assert outcome == "failed"
 
 
 def test_a_vm_whose_resume_had_begun_never_goes_back(rig, a, b):

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import test_libvirt
 from fleets import happens
+from known import known_issue, the_known_issue
 from libvirt import LoadedDomain, Move
 from rig import wait_until
 from rig.process import Process
@@ -114,6 +115,17 @@ def test_but_no_instance_behind_novas_back(cloud):
     said = alpha.agent.cli("migrate", "db1", "--to", "beta")
     assert said.returncode == 10 and "only Nova may move it" in said.stdout
     assert alpha.state("db1").startswith("running") and not beta.state("db1")
+
+
+@known_issue("nothing tells whether an operator's own command has asked the domain's manager")
+def test_nor_by_a_command_of_ones_own(cloud):
+    own = {"libvirt.postcopy_command": ["virsh", "-c", "qemu:///system", "migrate-postcopy"]}
+    alpha, beta = cloud.hosts("alpha", "beta", config=own)
+    domain = booted(cloud)
+    alpha.virsh("metadata", "db1", NOVA, "--key", "nova", "--set", "<instance/>")
+    outrunning(domain, alpha, beta, "--postcopy").succeed()
+    with the_known_issue():
+        assert not was_ordered(alpha)
 
 
 def test_the_packaged_order_refuses_a_managers_domain_and_precopy_goes_on(cloud):

@@ -5,6 +5,7 @@ import shutil
 import uuid
 
 import pytest
+from known import known_issue, the_known_issue
 from relay import final_memory
 from rig import wait_until
 from staging import SMALL_STORM, Staged
@@ -174,3 +175,28 @@ def test_and_so_is_one_that_runs_twice(rig, a, b):
         wait_until(lambda: a.status(move.id).runs_twice, "the source to find out")
         shown = restart_without_peer_or_vmm(move)
         assert shown.outcome == "cancelled" and shown.runs_twice
+
+
+@known_issue("a source that has sent everything cannot tell that the VM is lost")
+def test_a_vm_that_has_died_with_its_destination_is_called_lost(rig):
+    rig.config |= {"migration.peer_timeout": "3s"}
+    a, b = rig.host("a"), rig.host("b")
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, "given-up")
+        reboot(rig, b, move.arriving)
+        wait_until(lambda: a.cli("abandon", move.id, "--yes").returncode == 0, "it", every=0.2)
+        outcome = a.wait(move.id).outcome
+        with the_known_issue():
+            assert outcome == "lost"
+
+
+@known_issue("an ending that the disk did not take goes with a reboot")
+def test_an_ending_outlasts_a_bad_disk_and_a_reboot(rig, a, b):
+    with Staged(rig, a, b) as move:
+        fill_the_disk_in_precopy(move, b)
+        move.assert_moves()
+        reboot(rig, b, move.arriving)
+        b.start()
+        outcome = b.status(move.id).outcome
+        with the_known_issue():
+            assert outcome == "completed"
