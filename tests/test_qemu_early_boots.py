@@ -30,12 +30,18 @@ def await_call(vm):
     wait_until(has_called, "QEMU to call the agent")
 
 
-def assert_the_boot_wins(a, b, relay, fresh, arriving):
+def assert_only_one_runs(a, b, relay, fresh, arriving):
     await_call(fresh)
     (move,) = (it.id for it in b.migrations())
     relay.release()
     a.resume()
-    assert a.wait(move).outcome == "lost"
+    outcome = a.wait(move).outcome
+    # On a slow machine the call may have been given up, and then the VM has booted without the agent.
+    if "does not answer" not in fresh.log.read_text():
+        assert outcome == b.wait(move).outcome == "completed"
+        assert fresh.process.wait() != 0 and "would run twice" in fresh.log.read_text()
+        return arriving.await_counting()
+    assert outcome == "lost"
     fresh.await_counting()
     wait_until(lambda: not arriving.process.alive, "the old copy to be discarded")
     assert b.wait(move).outcome != "completed"
@@ -57,7 +63,7 @@ def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(
         leaving.process.wait()
         if age == "released":
             a.programs = programs[age]
-            return assert_the_boot_wins(
+            return assert_only_one_runs(
                 a, b, relay, Counting(rig, a, qemu, attaches=False), arriving
             )
         assert leaving.start_again().wait() != 0

@@ -25,6 +25,20 @@ bool carry(Notes& from, Notes& to, Stage stage) {
   return !std::get<wire::Status>(frame).notes.empty();
 }
 
+TEST(Notes, ThatOfTheHandoverCountsThoughALateOneFollowsAtOnce) {
+  Instant stopped = now() - 1s;
+  Notes ours([&](Stage) { return Edges{stopped}; }), theirs;
+  wire::Frame frame = wire::Status{Stage::kHandedOver};
+  auto held = ours.attach_to(frame, /*is_first_of_stage=*/true);
+  theirs.take_from(frame);
+  const Instant latest = now() - 1s;
+  v1::Facts late;
+  late.set_since_edge_ns(1);
+  ours.publish(late);
+  carry(ours, theirs, Stage::kHandedOver);
+  EXPECT_LE(theirs.peers_edge(), latest);
+}
+
 TEST(Notes, TheFirstStatusOfAPauseSaysWhenTheVmStoppedAndNoOlderOneUndoesThat) {
   Instant stopped = now() - 1s;
   Notes ours([&](Stage) { return Edges{stopped}; }), theirs;
