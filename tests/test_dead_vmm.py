@@ -215,7 +215,9 @@ def test_a_vmm_that_dies_before_it_resumes_the_vm_leaves_it_at_the_source(rig, a
         assert b.wait(move.id).outcome == "failed"
 
 
-@known_issue("a VMM that dies after its note of a resume may have run the VM, for all that is known")
+@known_issue(
+    "a VMM that dies after its note of a resume may have run the VM, for all that is known"
+)
 def test_so_does_one_that_dies_just_before_the_first_instruction(rig, a, b):
     with Staged(rig, a, b) as move:
         move.reach("resume").arriving.process.kill()

@@ -282,7 +282,9 @@ def test_a_link_of_the_last_release_is_only_a_lead_once_the_vm_has_come_back(rig
 
 
 @pytest.mark.parametrize("is_fenced", [True, False])
-def test_a_failover_to_a_source_that_was_upgraded_in_postcopy(rig, programs, monkeypatch, is_fenced):
+def test_a_failover_to_a_source_that_was_upgraded_in_postcopy(
+    rig, programs, monkeypatch, is_fenced
+):
     if is_fenced:
         share_a_fence(rig, monkeypatch)
     with taken_from(rig, programs["released"]):

@@ -47,7 +47,9 @@ def send_one(cloud, source, destination, **definition):
     wait_until(lambda: any(vm.presence_id for vm in source.agent.vms().values()), "it to attach")
     wait_until(lambda: "db1" not in destination.virsh("list", "--all"), "the name to be free")
     source.virsh("migrate", "--live", "db1", destination.uri)
-    wait_until(lambda: "completed" in [m.outcome for m in destination.agent.migrations()], "its end")
+    wait_until(
+        lambda: "completed" in [m.outcome for m in destination.agent.migrations()], "its end"
+    )
 
 
 @pytest.mark.parametrize("way", ["comes", "goes"])

@@ -36,7 +36,7 @@ def assert_only_one_runs(a, b, relay, fresh, arriving):
     relay.release()
     a.resume()
     outcome = a.wait(move).outcome
-    # On a slow machine the call may have been given up, and then the VM has booted without the agent.
+    # On a slow machine the call may have been given up, and the VM has booted without the agent.
     if "does not answer" not in fresh.log.read_text():
         assert outcome == b.wait(move).outcome == "completed"
         assert fresh.process.wait() != 0 and "would run twice" in fresh.log.read_text()

@@ -30,8 +30,8 @@ bool may_have_taken_it(const v1::Migration& past) {
 
 }  // namespace
 
-// An agent of 17adea34 notes a departure only at its end, and removes no record. So each VM's latest
-// move in the history has the last word, if the record is older.
+// An agent of 17adea34 notes a departure only at its end, and removes no record. So each VM's
+// latest move in the history has the last word, if the record is older.
 Boots::Boots(Host& host, Roster& roster) : host_(host), roster_(roster) {
   std::map<std::string, v1::Migration> latest;
   for (const v1::Migration& past : host.history->all()) {

@@ -13,7 +13,8 @@ using Pool = wire::Prospect::Pool;
 TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
   ScratchDir root;
   fake_pool(root, /*total=*/100, /*free=*/40, /*reserved=*/5);
-  Host host({.state_dir = root / "state", .launcher = {.command = {"true"}}}, {}, {}, {}, {}, {}, {});
+  Host host({.state_dir = root / "state", .launcher = {.command = {"true"}}}, {}, {}, {}, {}, {},
+            {});
 
   wire::Hello hello{.vm = std::string_view("db"),
                     .shapes = {{30 * kGiB, kGiB}, {kGiB, 2 * kMiB}, {6 * kGiB, kGiB}}};

@@ -107,7 +107,8 @@ void Departures::make_firm(const std::string& vm) {
   });
 }
 
-Result<> Departures::note_arrival(const std::string& vm, const std::string& move, std::string_view from) {
+Result<> Departures::note_arrival(const std::string& vm, const std::string& move,
+                                  std::string_view from) {
   return change(vm, [&](Slot& record) {
     if (record && (record->peer == from || record->address.empty())) record.reset();
     if (record) record->refuses = kIfItRuns;

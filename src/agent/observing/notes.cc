@@ -51,7 +51,7 @@ Instant Notes::peers_edge() {
   return peers_edge_ == kNever ? kNever : peers_edge_ - round_trip_.value_or(0s) / 2;
 }
 
-void Notes::read(Heard Notes::*which) {
+void Notes::read(Heard Notes::* which) {
   ScopedLock lock(mutex_);
   const Heard heard = this->*which;
   lock.unlock();

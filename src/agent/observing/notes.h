@@ -65,7 +65,7 @@ class Notes {
     Instant at;
   };
 
-  void read(Heard Notes::*which);
+  void read(Heard Notes::* which);
 
   const FindEdges find_edges_;
   std::atomic<uint16_t> peer_version_ = 0;
