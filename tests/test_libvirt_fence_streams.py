@@ -111,6 +111,7 @@ def test_a_restored_domain_does_not_outdate_itself_by_a_write(rig):
     vm.there.kill_qemu("db1")
     vm.there.signal_libvirtd(signal.SIGCONT)
     move.fail()
+    wait_until(lambda: "the domain stays here" in vm.here.domain_log("db1"), "the ending")
     vm.here.virsh("blockresize", "db1", "vda", "1G")
     vm.here.virsh("resume", "db1")
 
