@@ -6,7 +6,7 @@ from libvirt import Cloud
 from rig import wait_until
 from test_libvirt import booted
 from test_libvirt_attempts import join_a_fleet
-from test_libvirt_dimms import paused, with_slots
+from test_libvirt_dimms import PRIVATE_DIMM, paused, with_slots
 
 pytestmark = pytest.mark.heavy
 
@@ -23,11 +23,12 @@ def test_a_dry_run_promises_no_domain_that_pageferry_refuses(rig):
         return wait_until(rehearse, f"a dry run that says {words}", every=0.2)
 
     assert await_rehearsal(["db1", "beta"]).returncode == 0
+    dimm.write_text(PRIVATE_DIMM)
     with paused(alpha):
         alpha.virsh("attach-device", "db1", dimm)
-    assert await_rehearsal(["beta", "backends have changed", "--tls"]).returncode == 13
+    assert await_rehearsal(["beta", "is private", "--tls"]).returncode == 13
     refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
-    assert refused.returncode == 10 and "backends have changed" in refused.stdout
+    assert refused.returncode == 10 and "is private" in refused.stdout
 
 
 @known_issue("libvirt has no dry run, and the agent cannot know its command's flags")

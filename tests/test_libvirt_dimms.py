@@ -1,14 +1,16 @@
 """Memory that is plugged into a domain, or out of it, while it runs."""
 
 import contextlib
+import random
 
 import pytest
 import test_libvirt
+import test_libvirt_11
 from libvirt import NATIVE, LoadedDomain, Move, VirshError
 from rig import procfs, wait_until
 from rig.units import MiB
 
-cloud = test_libvirt.cloud
+cloud, newer_cloud = test_libvirt.cloud, test_libvirt_11.cloud
 pytestmark = pytest.mark.heavy
 
 DIMM = "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>"
@@ -49,11 +51,31 @@ def test_an_unplugged_dimm_is_freed(cloud):
     wait_until(lambda: held_mib() <= 256, "the DIMM to be freed", timeout=10, every=0.1)
 
 
+@pytest.mark.parametrize("version", ["cloud", "newer_cloud"], ids=["libvirt 9", "libvirt 11"])
+def test_a_domain_moves_with_a_dimm_that_was_plugged_in_and_without_it(request, version):
+    alpha, beta = (cloud := request.getfixturevalue(version)).hosts("alpha", "beta")
+    dimm = with_slots(cloud, alpha, "")
+    with paused(alpha):
+        alpha.virsh("attach-device", "db1", dimm)
+
+    def dimm_of(host):
+        files = procfs.descriptors(host.qemu("db1"), "memory-backend-memfd")
+        return next(file for file in files if file.stat().st_size == 128 * MiB)
+
+    with open(dimm_of(alpha), "r+b") as memory:  # More than the devices' state could carry.
+        memory.write(mark := random.Random(1).randbytes(80 * MiB))
+    test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()
+    assert dimm_of(beta).read_bytes().startswith(mark)
+    beta.virsh("detach-device", "db1", dimm)
+    wait_until(lambda: "dimm" not in beta.virsh("dumpxml", "db1"), "the guest", every=0.2)
+    test_libvirt.moved(cloud.domains[0], beta, alpha).by_pageferry()
+    cloud.domains[0].audit()
+
+
 def test_a_domain_moves_once_a_dimm_that_was_plugged_in_is_out_again(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     dimm = with_slots(cloud, alpha, "")
     alpha.virsh("attach-device", "db1", dimm)
-    assert "backends have changed" in Move(cloud.domains[0], alpha, beta).fail()
     alpha.virsh("detach-device", "db1", dimm)
     wait_until(lambda: "dimm" not in alpha.virsh("dumpxml", "db1"), "the guest", every=0.2)
     test_libvirt.moved(cloud.domains[0], alpha, beta).by_pageferry()

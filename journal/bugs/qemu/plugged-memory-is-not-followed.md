@@ -1,6 +1,6 @@
 # A domain's memory is taken to be what it started with
 
-**Fixed.** Cost: a query of QEMU's after each `device_add` and `object-del`, and six more of its internal functions. The domain still cannot move on pageferry after such a change.
+**Fixed.** Cost: a query of QEMU's after each `device_add` and `object-del`, and six more of its internal functions.
 
 Found by an independent tester of the connectors.
 
@@ -16,6 +16,9 @@ The size of a domain that is not attached came from its command line. If that ha
 And at first any change barred the domain from moving for good, also a DIMM that was plugged in and out again. An independent tester of the handover found that.
 The size that libvirtd tells was at first laid on the domain's first pages, also for a DIMM with larger ones. An independent tester of the connectors found that, and the agent now reads those DIMMs from the domain's XML.
 That in turn gave a DIMM on a NUMA node with huge pages those of the first node, as the next tester found. It now has its own node's.
+
+**It moves again.** For a long time such a domain stayed, though QEMU alone could move it. That refusal was older than [the check of each backend's name, size and address](backends-changed-places.md) at the destination, which is all that a move needs, and libvirt gives the destination the DIMMs as they are.
+So it is gone. The list of memfds that QEMU's stream has to pass over is made anew with the memory. Under `pageferry run` nothing follows a change, and the VM still stays.
 
 **Not ours.** Under TCG, a `device_add` right after an `object-del` hung QEMU 7.2 within 70 tries, with and without pageferry: it waits for a grace period that a busy vCPU never ends. The tests that plug often pause the guest meanwhile.
 
