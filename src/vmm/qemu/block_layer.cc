@@ -438,6 +438,8 @@ Result<> activate() {
   return {};
 }
 
+void put_bitmaps_back() { std::ranges::for_each(all(qemu().next_node), store_bitmaps); }
+
 bool activate_one(void* backend) {
   BdrvChild* root = qemu().root(static_cast<BlockBackend*>(backend));
   if (root == nullptr) return false;

@@ -61,6 +61,9 @@ Result<> check_can_activate();
 
 // Takes the disks for writing. It may be repeated, also after a failure.
 Result<> activate();
+// Until the next activate(), the images' bitmaps are not marked as in use, and nobody can write an
+// image that has one. So they stay sound if this QEMU is killed.
+void put_bitmaps_back();
 // Takes the image of one BlockBackend, if that has not. Returns whether it has been taken.
 bool activate_one(void* backend);
 
