@@ -8,4 +8,4 @@ Known by reading, as the cost of [another fix](../fleet/moved-on-vm-called-lost.
 
 **What cannot be fixed.** The word itself. A destination that died just before it had everything, and one that had everything, sent the VM on and then died, look the same to a source that has heard from neither.
 
-**Test.** Its case in [alerts_test.yml](../../../packaging/prometheus/alerts_test.yml).
+**Tests.** `test_a_vm_that_has_died_with_its_destination_is_called_lost` is expected to fail. The alert has its case in [alerts_test.yml](../../../packaging/prometheus/alerts_test.yml).

@@ -1,6 +1,6 @@
 # An order said "stays at the source" of a domain that moved or was lost
 
-**Fixed.** Cost: where the agent cannot ask libvirtd, an order that fails before QEMU has begun ends as `unknown`. A domain with another emulator then takes no further order until libvirtd answers, and has to be moved with virsh.
+**Partly fixed.** Cost: where the agent cannot ask libvirtd, an order that fails before QEMU has begun ends as `unknown`. A domain with another emulator then takes no further order until libvirtd answers, and has to be moved with virsh.
 
 Found by an independent tester.
 
@@ -10,6 +10,8 @@ Found by an independent tester.
 
 **Fix.** It asks by libvirt's name, and [the one rule for a domain's fate](../../decisions/domain-fate.md) knows a refusal from a "no". The order stays open while QEMU tells of a move.
 
-**What stays.** If a domain with another emulator was paused by its user, and libvirtd loses its connection at the very end, nothing here shows that the destination has a paused copy too.
+**What stays.** If a domain with another emulator was paused by its user, and libvirtd loses its connection at the very end, nothing here shows that the destination has a paused copy too. `test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too` shows that, and is expected to fail.
+
+**What failed.** Such a QEMU tells nothing, and libvirtd shows the same state as after any other failure. So a build called every failed order of such a domain `unknown`. A drain whose first try had merely been refused then stopped with "may have been lost", where it would have tried again. That is far more common than the bug, and was undone. The destination cannot be asked instead, since it is out of reach in both cases.
 
 **Tests.** `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` and `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` in [test_domain_fates.py](../../../tests/test_domain_fates.py). `DomainFate.*`.
