@@ -356,6 +356,13 @@ DomainJob Domains::job_of(const v1::Vm& domain, const std::function<bool()>& is_
   return answer.error().kind == Error::Kind::kPending ? DomainJob::kAway : DomainJob::kRefused;
 }
 
+// A process loses its command line with its memory, before its sockets close.
+bool Domains::has_exited(const v1::Vm& domain) const {
+  std::ifstream in(proc_ / std::to_string(domain.pid()) / "cmdline");
+  if (!in) return errno == ENOENT || errno == ESRCH;
+  return in.peek() == EOF && !in.bad();
+}
+
 bool Domains::has_started_since(const v1::Vm& domain, int64_t unix_ms) const {
   return was_written_since(file_of(domain).replace_extension(".pid"), unix_ms);
 }

@@ -73,6 +73,8 @@ class Domains {
   ownership::DomainState state_of(const v1::Vm& domain) const;
   ownership::DomainJob job_of(const v1::Vm& domain, const std::function<bool()>& is_moot) const;
 
+  // Whether its QEMU is known to have exited, or to have begun to. libvirtd notices that later.
+  bool has_exited(const v1::Vm& domain) const;
   // Whether its QEMU is known to have started after that time, and the same for libvirtd.
   bool has_started_since(const v1::Vm& domain, int64_t unix_ms) const;
   bool has_libvirtd_started_since(int64_t unix_ms) const;

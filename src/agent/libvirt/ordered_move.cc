@@ -196,9 +196,11 @@ v1::Migration OrderedMove::status(const v1::Migration* latest, bool is_carried) 
 
   status.set_outcome(outcome);
   if (!ending_) {
-    status.set_phase(status.postcopy_s() > 0 ? v1::PHASE_POSTCOPY
-                     : has_moved             ? v1::PHASE_HANDOVER
-                                             : v1::PHASE_PREPARE);
+    // The agent's own moves all end in postcopy, even if nothing is left to send.
+    const bool was_in_postcopy = status.postcopy_s() > 0 || (is_carried && has_moved);
+    status.set_phase(was_in_postcopy ? v1::PHASE_POSTCOPY
+                     : has_moved     ? v1::PHASE_HANDOVER
+                                     : v1::PHASE_PREPARE);
     // A try that has failed does not fall back behind the phase that it had reached.
     if (is_carried && status.phase() == v1::PHASE_PREPARE)
       status.set_phase(transfer_of(status).had_blackout ? v1::PHASE_HANDOVER : v1::PHASE_PRECOPY);
