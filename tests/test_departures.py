@@ -450,6 +450,20 @@ def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
     assert_no_boot(rig, trip, a, "no agent is here")
 
 
+@known_issue("a mark with a move of the last release's library passes for any later move")
+def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
+    (below := (fence := share_a_fence(rig, monkeypatch)) / "below").mkdir()
+    a, b = rig.host("a"), rig.host("b")
+    with taken_from(rig, programs["released"]):
+        trip = Trip(rig, b, a)
+    shutil.copy2(fence / trip.vm.name, below)
+    moved(trip.vm, a, b)
+    await_no_notice(a)
+    monkeypatch.setenv("PAGEFERRY_FENCE", str(below))
+    a.kill()
+    assert_is_no_second_copy(rig, trip, a)
+
+
 @pytest.mark.parametrize("there", ["the same fence", "no fence"])
 def test_the_failover_of_a_vm_that_was_moved_while_stopped(rig, monkeypatch, there):
     share_a_fence(rig, monkeypatch)
