@@ -53,12 +53,16 @@ def test_the_agent_can_be_upgraded_first_and_apt_removes_nothing(tmp_path, age):
     assert sorted(steps) == [("Inst", "pageferry"), ("Inst", "pageferry-agent")]
 
 
-def test_an_upgrade_asks_nothing_about_the_hosts_configuration(host):  # noqa: F811
-    listed = (PACKAGING / "debian/pageferry-agent.install").read_text()
-    folder = re.search(r"agent.toml (\S+)", listed)[1]
+def have_own_share(host):  # noqa: F811
     (share := host.root / "share").mkdir()
     own_share = 'cp -a /usr/share/dpkg "$0"; mount --bind "$0" /usr/share; exec "$@"'
     host.wrapper += ["sh", "-ec", own_share, share]
+
+
+def test_an_upgrade_asks_nothing_about_the_hosts_configuration(host):  # noqa: F811
+    listed = (PACKAGING / "debian/pageferry-agent.install").read_text()
+    folder = re.search(r"agent.toml (\S+)", listed)[1]
+    have_own_share(host)
 
     def install(version):
         files = {f"{folder}/agent.toml": f"# Sample {version}\n".encode()}
@@ -77,6 +81,30 @@ def test_an_upgrade_asks_nothing_about_the_hosts_configuration(host):  # noqa: F
     host.run(f"dpkg --purge pageferry-agent; [ ! -e {AGENT_TOML} ]")
 
 
+@pytest.mark.parametrize("edit", ["", "# Edited\n"], ids=["unedited", "edited"])
+def test_an_upgrade_renews_move_domain_or_keeps_it_and_asks_nothing(host, edit):  # noqa: F811
+    script, sample = "/etc/pageferry/move-domain", (PACKAGING / "libvirt/move-domain").read_text()
+    commit = (ROOT / "lab/RELEASE").read_text().split()[0]
+    released = git("show", f"{commit}:packaging/libvirt/move-domain")
+    listed = (PACKAGING / "debian/pageferry-libvirt.install").read_text()
+    folder = re.search(r"libvirt/move-domain (\S+)", listed)[1]
+    have_own_share(host)
+    own_state = 'mount --bind "$0" /var/lib; exec "$@"'  # A purge removes files there.
+    host.wrapper += ["sh", "-ec", own_state, host.root / "var/lib"]
+    as_conffile = {"DEBIAN/conffiles": f"{script}\n".encode()}
+    host.install("pageferry-libvirt", 8, {script[1:]: released.encode(), **as_conffile})
+    host.write(script, released + edit, 0o755)
+
+    files = {f"{folder}/move-domain": sample.encode()}
+    files |= as_conffile if folder.startswith("etc") else {}
+    for maintainers in PACKAGING.glob("debian/pageferry-libvirt.post*"):
+        files[f"DEBIAN/{maintainers.suffix[1:]}"] = maintainers.read_bytes()
+    host.install("pageferry-libvirt", 9, files)
+    assert host.read(script) == (released + edit if edit else sample)
+    host.run(f"[ -x {script} ]; dpkg --purge pageferry-libvirt; [ ! -e {script} ]")
+
+
 def test_installing_libvirts_part_later_starts_the_target_of_a_shutdown(host):  # noqa: F811
+    host.write("/etc/pageferry/move-domain", "# The site's own\n")
     host.run(f"sh {PACKAGING}/debian/pageferry-libvirt.postinst configure")
     assert "start pageferry-shutdown.service" in host.read("/run/restarts").splitlines()
