@@ -1,11 +1,13 @@
 """A certificate that is out of date lets its own move end, and is good for nothing else."""
 
+import shutil
+import time
+
 import pytest
 import wire
-from known import known_issue, the_known_issue
 from rig import wait_until
 from shims import preloading
-from staging import SMALL, SMALL_STORM
+from staging import SMALL, SMALL_STORM, Staged
 from support import TAKEN, assert_moved, reload
 from wire import Lane, Reject, Stage, Status
 
@@ -78,43 +80,60 @@ def test_a_certificate_that_is_out_of_date_is_good_only_for_its_own_move(rig):
     assert Lane.dial(b, certificate, hello).receive() is None
 
 
-@known_issue("an agent whose certificate is out of date does not start, and would know no peer")
-def test_a_postcopy_ends_though_its_agent_restarts_with_a_certificate_that_is_out_of_date(rig, b):
-    (a := host_with_a_clock(rig, "a")).start()
-    vm = rig.vm(SMALL)
-    leaving, arriving = vm.boot(a), vm.expect(b)
-    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
-    arriving.wait("resumed")
-    a.step_clock(EXPIRED)
-    a.kill()
+@pytest.mark.parametrize("restarts", "ab")
+def test_a_postcopy_ends_though_an_agent_restarts_with_certificates_out_of_date(rig, restarts):
+    a, b = hosts = [host_with_a_clock(rig, name) for name in "ab"]
+    a.start(), b.start()
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        for host in hosts:
+            host.step_clock(EXPIRED)
+        (host := getattr(move, restarts)).kill()
+        shutil.rmtree(host.config["state_dir"])
+        host.start()
+        move.assert_moves()
+        wait_until(lambda: "no move can begin" in host.log.read_text(), "its complaint")
+
+
+def test_an_agent_that_has_had_no_move_does_not_start_with_such_a_certificate(rig):
+    (a := host_with_a_clock(rig, "a")).step_clock(EXPIRED)
     a.spawn()
-    wait_until(lambda: not a.process.alive or a.log.read_text().count('"ready"') > 1, "the agent")
-    if not (has_started := a.process.alive):
-        a.mend_clock()
-        a.start()
-    wait_until(lambda: a.vms() or not leaving.process.alive, "the VMM to attach")
-    with the_known_issue():
-        assert has_started
+    assert a.process.wait() == 2 and "expired" in a.log.read_text()
 
 
-@pytest.mark.heavy
-@known_issue("the peer has never seen that certificate in date")
-def test_a_lane_connects_again_after_a_renewal_and_a_step_of_the_clock(rig, a):
+def test_a_vm_goes_back_if_its_destination_dies_in_a_cut_and_certificates_expire(rig, a):
     (b := host_with_a_clock(rig, "b")).start()
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        b.step_clock(EXPIRED)
+        move.cut_off()
+        move.arriving.process.kill()
+        wait_until(lambda: "migration ended" in b.log.read_text(), "the destination's ending")
+        move.go_on()
+        move.leaving.wait("resumed")
+        assert a.wait(move.id).outcome == "failed"
+
+
+@pytest.mark.parametrize("renews, steps", ["ab", "ba"])
+@pytest.mark.parametrize("days", [EXPIRED, NOT_YET_VALID])
+def test_a_lane_connects_again_after_a_renewal_and_a_step_of_the_clock(rig, renews, steps, days):
+    hosts = {name: host_with_a_clock(rig, name) for name in "ab"}
+    issued, (a, b) = int(time.time()), hosts.values()
+    a.start(), b.start()
     vm, link = rig.vm(SMALL), rig.link(b)
-    _, arriving = vm.boot(a), vm.expect(b)
+    leaving, arriving = vm.boot(a), vm.expect(b)
     arriving.hold("resume")
     a.migrate(vm.name, link, precopy_passes=0, max_rate_gbit=0.001)
     arriving.wait("held")
-    b.step_clock(NOT_YET_VALID)
-    a.config["tls.certificate"].unlink(), a.config["tls.key"].unlink()
-    rig.certificate("a")
-    assert reload(a)["event"] == TAKEN
+    hosts[steps].step_clock(days)
+    wait_until(lambda: time.time() > issued + 1.1, "a later date for the next certificate")
+    for key in ("tls.certificate", "tls.key"):
+        hosts[renews].config[key].unlink()
+    rig.certificate(renews)
+    assert reload(hosts[renews])["event"] == TAKEN
     link.fault("reset")
-
-    def is_refused():
-        return "not yet valid" in b.log.read_text()
-
-    wait_until(lambda: is_refused() or a.status(vm.name).reconnects > 0, "a lane to call")
-    with the_known_issue():
-        assert not is_refused()
+    a.wait(vm.name, lambda now: now.reconnects > 0)
+    arriving.release()
+    arriving.wait("resumed")
+    a.set_max_rate(0, vm.name)
+    assert_moved(vm, a, b, leaving, arriving)

@@ -10,6 +10,7 @@ import pytest
 from rig import PROGRAMS, wait_until
 from rig.certificates import Authority
 from rig.host import write_toml
+from staging import SMALL
 
 unsanitized = pytest.mark.skipif(
     PROGRAMS.parent.name != "release", reason="a sanitizer needs descriptors, and its own user"
@@ -36,6 +37,25 @@ def findings(host, level="problem"):
 )
 def test_a_setting_that_lets_the_agent_start_and_fails_it_later(rig, settings, name):
     assert list(findings(rig.host("a", settings))) == [name] * bool(name)
+
+
+@pytest.mark.parametrize("launcher, said", [("exit 3", "status 3"), ("exit 0", "in time")])
+def test_a_launcher_that_has_failed(rig, a, launcher, said):
+    (script := rig.directory / "launcher").write_text(launcher)
+    b = rig.host("b", {"launcher.command": ["sh", str(script)], "launcher.timeout": "3s"})
+    (vm := rig.vm(SMALL)).boot(a)
+    assert "last launch" not in findings(b, "warning")
+    assert a.wait(a.migrate(vm.name, b).id).outcome == "failed"
+    assert said in findings(b, "warning")["last launch"]
+    assert b.cli("check", "--config", b.config_file).stdout.endswith("its launcher has failed.\n")
+
+    script.write_text(f"touch {(launched := rig.directory / 'launched')}")
+    wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
+    id = a.migrate(vm.name, b).id
+    wait_until(launched.exists, "the launch")
+    vm.expect(b)
+    assert a.wait(id).outcome == "completed"
+    assert "last launch" not in findings(b, "warning")
 
 
 def test_settings_that_the_agent_has_yet_to_take_up(a):

@@ -14,7 +14,7 @@ pageferry_library(agent
     host/headroom.cc
     host/history.cc
     host/host_facts.cc
-    host/launcher.cc host/launches.cc
+    host/acquaintances.cc host/launcher.cc host/launches.cc
     host/left_paused.cc
     host/metrics.cc
     host/processes.cc
@@ -104,7 +104,7 @@ pageferry_test(agent
     host/census_test.cc
     host/hash_pool_test.cc
     host/history_test.cc
-    host/launcher_test.cc
+    host/acquaintances_test.cc host/launcher_test.cc
     host/spare_memory_test.cc
     host/vm_registry_test.cc
     observing/critical_path_test.cc

@@ -29,7 +29,7 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helper
     return reject(true, "this host's certificate is revoked there");
   }
   if (auto chain = greeted.connection->stream().peer_chain(); chain && chain->is_out_of_date)
-    return rejoin(greeted, chain->digest);
+    return rejoin(greeted, *chain);
   if (hello.purpose == wire::Purpose::kDebrief) return debriefs_.adopt(greeted);
   std::string peer = greeted.connection->peer();
   // This is read before the roster, so that a migration is found in one or the other.
@@ -78,21 +78,16 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helper
   });
 }
 
-bool Arrivals::knows(const ChainDigest& chain) {
-  return std::ranges::any_of(roster_.under_way(),
-                             [&](const auto& migration) { return migration->knows(chain); });
-}
-
 // All that a certificate which is out of date is good for.
-std::optional<wire::Frame> Arrivals::rejoin(Greeted& greeted, const ChainDigest& chain) {
+std::optional<wire::Frame> Arrivals::rejoin(Greeted& greeted, const PeerChain& chain) {
   const wire::Hello& hello = greeted.hello;
-  if (hello.purpose == wire::Purpose::kLane) {
+  if (hello.purpose == wire::Purpose::kLane && host_.acquaintances.knows(hello.id, chain)) {
     const std::string peer = greeted.connection->peer();
     Migrations running = roster_.under_way();
     ownership::Verdict verdict = ownership::route(hello, peer, door_.takes_vms_from(peer),
                                                   stores_.evidence_on_call(hello, peer, running));
-    const auto* join = std::get_if<JoinMigration>(&verdict);
-    if (join != nullptr && running[join->index]->knows(chain)) {
+    if (const auto* ending = std::get_if<wire::Status>(&verdict)) return *ending;
+    if (const auto* join = std::get_if<JoinMigration>(&verdict)) {
       hand_to(*running[join->index], std::move(greeted));
       return std::nullopt;
     }

@@ -23,8 +23,6 @@ class Arrivals {
 
   // As Acceptor::Route.
   std::optional<wire::Frame> route(Greeted& greeted, ThreadGroup& helpers);
-  // Whether any migration here does. See Migration::knows().
-  bool knows(const ChainDigest& chain);
 
  private:
   struct Refusal {
@@ -33,7 +31,7 @@ class Arrivals {
     Error why;
   };
 
-  std::optional<wire::Frame> rejoin(Greeted& greeted, const ChainDigest& chain);
+  std::optional<wire::Frame> rejoin(Greeted& greeted, const PeerChain& chain);
   void hand_to(Migration& migration, Greeted greeted);
   void begin(Greeted greeted);
   std::optional<wire::Frame> answer_dry_run(const wire::Hello& hello, const std::string& peer);

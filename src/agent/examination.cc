@@ -85,6 +85,7 @@ v1::Examination examine_agent(const Config& config, const AgentState& state) {
   note("postcopy_command", check_program(config.libvirt.postcopy_command));
   note("limits", check_headroom_for_migration(0));
   note("arrivals", state.takes_vms, /*is_problem=*/false);
+  note("last launch", state.last_launch, /*is_problem=*/false);
   note("libvirtd", check_libvirtd(config), /*is_problem=*/false);
   if (!config.metrics.listen.empty() && !state.serves_metrics) {
     note("metrics", fail("they are not served, so no alert can fire; the agent's log says why"),

@@ -17,6 +17,7 @@ struct AgentState {
   uint64_t tls_digest = 0;
   bool serves_metrics = false;
   Result<> takes_vms;
+  Result<> last_launch;
 };
 
 v1::Examination examine_agent(const Config& config, const AgentState& state);

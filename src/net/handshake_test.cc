@@ -121,7 +121,7 @@ TEST_F(Handshake, ExpiredClient) {
 TEST_F(Handshake, AnAcquaintanceIsForgivenItsDatesButNotARevocation) {
   must(make_host_certificate(ca_.dir, "old", {}, std::chrono::days(-1)));
   present(*client_tls_, ca_, "old");
-  server_knows_ = [](const ChainDigest&) { return true; };
+  server_knows_ = [](const PeerChain&) { return true; };
   Connection connection(&*client_tls_, &*server_tls_, "server", server_knows_);
   connection.shake_hands();
   EXPECT_TRUE(connection.server->peer_chain()->is_out_of_date);

@@ -82,4 +82,11 @@ std::chrono::sys_seconds time_of(const ASN1_TIME* time) {
   return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&parts)));
 }
 
+std::chrono::sys_seconds expiry_of(const STACK_OF(X509) * chain) {
+  auto earliest = std::chrono::sys_seconds::max();
+  for (int i = 0; i < sk_X509_num(chain); ++i)
+    earliest = std::min(earliest, time_of(X509_get0_notAfter(sk_X509_value(chain, i))));
+  return earliest;
+}
+
 }  // namespace pageferry::openssl

@@ -53,5 +53,7 @@ inline bool names_one_host(const std::string& name) {
 }
 
 std::chrono::sys_seconds time_of(const ASN1_TIME* time);
+// When the first of these expires.
+std::chrono::sys_seconds expiry_of(const STACK_OF(X509) * chain);
 
 }  // namespace pageferry::openssl

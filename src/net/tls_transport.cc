@@ -25,7 +25,8 @@ constexpr uint64_t kRecordsPerIdleRecord = 1024;
 static_assert(kRecordsPerIdleRecord < kRecordsPerKey);
 
 // Nothing if memory has run out.
-std::optional<ChainDigest> digest_of(const STACK_OF(X509) * chain) {
+std::optional<PeerChain> describe(const STACK_OF(X509) * chain, bool is_out_of_date) {
+  if (sk_X509_num(chain) <= 0) return std::nullopt;
   std::array<ChainDigest, 2> so_far_and_next{};
   auto& [so_far, next] = so_far_and_next;
   for (int i = 0; i < sk_X509_num(chain); ++i) {
@@ -34,7 +35,8 @@ std::optional<ChainDigest> digest_of(const STACK_OF(X509) * chain) {
                     nullptr))
       return std::nullopt;
   }
-  return so_far;
+  return PeerChain{so_far, openssl::first_name(sk_X509_value(chain, 0)), openssl::expiry_of(chain),
+                   is_out_of_date};
 }
 
 // OpenSSL keeps the record layer, and reaches the socket's buffers through a BIO of ours.
@@ -79,8 +81,7 @@ class TlsTransport final : public Transport {
     }
     if (peer_) return true;
     peer_ = PF_TRY(tls_.peer_of(session_.get()));
-    if (auto digest = digest_of(SSL_get0_verified_chain(session_.get())))
-      peer_chain_ = PeerChain{*digest, is_out_of_date_};
+    peer_chain_ = describe(SSL_get0_verified_chain(session_.get()), is_out_of_date_);
     if (!peer_chain_) return fail("hashing the peer's certificate: {}", openssl::take_error());
     return true;
   }
@@ -138,7 +139,7 @@ class TlsTransport final : public Transport {
     const auto* session =
         static_cast<SSL*>(X509_STORE_CTX_get_ex_data(check, SSL_get_ex_data_X509_STORE_CTX_idx()));
     auto& self = *static_cast<TlsTransport*>(BIO_get_data(SSL_get_rbio(session)));
-    std::optional<ChainDigest> chain = digest_of(X509_STORE_CTX_get0_chain(check));
+    std::optional<PeerChain> chain = describe(X509_STORE_CTX_get0_chain(check), true);
     if (!chain || !self.knows_ || !self.knows_(*chain)) return 0;
     self.is_out_of_date_ = true;
     X509_STORE_CTX_set_error(check, X509_V_OK);

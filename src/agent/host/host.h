@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "agent/config/config.h"
+#include "agent/host/acquaintances.h"
 #include "agent/host/departures.h"
 #include "agent/host/history.h"
 #include "agent/host/host_facts.h"
@@ -103,6 +104,7 @@ struct Host {
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};
   Departures departures{config.local.vmm_socket, config.state_dir, boot_id};
+  Acquaintances acquaintances{config.local.vmm_socket};
   SpareMemory spare_memory;
   // The VMs that have been found room for, and how much of each will stay a hole.
   using ArrivingHoles = std::map<const VmmSession*, uint64_t>;

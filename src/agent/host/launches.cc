@@ -63,6 +63,10 @@ void Launches::note_launch(AttemptId attempt) {
   launcher_.note_pending(*search);
 }
 
+void Launches::note_failure(std::string_view vm, std::string_view why) {
+  last_.store(fail("it brought no VMM for {}: {}", vm, why));
+}
+
 void Launches::end_search(AttemptId attempt, bool found) {
   ScopedLock lock(mutex_);
   auto search = std::ranges::find(searches_, attempt, &Search::attempt);
@@ -74,6 +78,7 @@ void Launches::end_search(AttemptId attempt, bool found) {
   if (found && launch == launches_.end()) launch = std::ranges::find_if(launches_, is_alike);
   if (launch != launches_.end() && found) {
     forget(launches_, launch);
+    last_.store({});
   } else if (launch != launches_.end()) {
     launch->until = now() + timeout_;
     launcher_.note_pending(*launch);

@@ -8,6 +8,7 @@
 #include "agent/host/vm_registry.h"
 #include "base/ids.h"
 #include "base/mutex.h"
+#include "base/synchronized.h"
 #include "os/thread.h"
 #include "os/wait.h"
 
@@ -29,6 +30,9 @@ class Launches {
   void note_launching(AttemptId attempt);
   void note_launch(AttemptId attempt);
   void end_search(AttemptId attempt, bool found);
+  // Trying a launcher would start a VMM. So its last failure stands until a launch brings one.
+  void note_failure(std::string_view vm, std::string_view why);
+  Result<> check_last() const { return last_.load(); }
   // Whether an earlier launch for that VM may yet bring a VMM, and its process lives.
   bool is_still_starting(std::string_view vm);
   // Fails while a VMM is being launched for a VM of that name from another host. Such a VMM may not
@@ -58,6 +62,8 @@ class Launches {
   std::vector<Search> searches_ PF_GUARDED_BY(mutex_);
   std::vector<Search> launches_ PF_GUARDED_BY(mutex_);   // These have yet to bring a VMM.
   std::vector<Search> inherited_ PF_GUARDED_BY(mutex_);  // Nor had these, whose source may call.
+
+  Synchronized<Result<>> last_;
 
   ThreadGroup freeing_;
   EventFd stop_;
