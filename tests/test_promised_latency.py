@@ -5,9 +5,11 @@ which misses by several times on any.
 """
 
 import json
+import subprocess
 
 import pytest
 from known import known_issue, the_known_issue
+from rig import PROGRAMS
 from test_bench import LAB, bench, report_of  # noqa: F401
 
 pytestmark = pytest.mark.heavy
@@ -30,6 +32,16 @@ def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F81
     ]
     with the_known_issue():
         assert max(report["link"]["bulk_ahead_max_kib"] for report in reports) <= 512
+
+
+@known_issue("no source sees what the others have queued")
+def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link():
+    """About one seed in 500 shows it, and a change of the core's timing moves which."""
+    until_one_fails = "--family=fast --seed=1 --seeds=4000 --failures=1 --jobs=4".split()
+    done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
+    assert done.returncode == 0 or b'breaks "bulk ahead"' in done.stdout + done.stderr
+    with the_known_issue():
+        assert done.returncode == 0
 
 
 @known_issue("many vCPUs that fault together wait for cores, locks and copies")

@@ -5,6 +5,7 @@ import struct
 from pathlib import Path
 
 import pytest
+from known import known_issue, the_known_issue
 from rig import procfs, wait_until
 from rig.api import ApiError
 from rig.process import Process
@@ -267,6 +268,28 @@ def test_a_poisoned_page_of_fingerprints_ends_no_agent(rig, b):
     a.switch_over(vm.name)
     assert a.wait(vm.name).outcome == "completed"
     arriving.ending()
+    assert arriving.verify()["bad_units"] == 0
+
+
+@known_issue("it may be halfway through a step, so it leaves the page to the next agent")
+def test_a_poisoned_page_of_a_ledgers_bitmaps_ends_no_agent(rig, b):
+    a = host_with_a_bad_ledger(rig, "a", SENT)
+    vm = rig.vm(spec("64MiB", "4KiB", groups=[]))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    leaving.hold("pause")
+    a.migrate(vm.name, b, precopy_passes=1)
+    leaving.wait("held")
+    a.poison.touch()
+    agent, maps = a.process, Path(f"/proc/{a.process.pid}/maps")
+    wait_until(
+        lambda: not agent.alive or maps.read_text().count("pageferry-ledger") > 1, "the error"
+    )
+    for offset in range(0, CHUNK, BLOCK):
+        leaving.ask("punch", offset=offset)
+    leaving.release()
+    wait_until(lambda: not agent.alive or arriving.events("ended"), "the page to be touched")
+    with the_known_issue():
+        assert agent.alive
     assert arriving.verify()["bad_units"] == 0
 
 
