@@ -27,7 +27,7 @@ class TlsContext {
                                  const std::filesystem::path& certificate,
                                  const std::filesystem::path& key,
                                  const std::filesystem::path& crl = {}, Use use = Use::kPeer,
- bool whatever_its_dates = false);
+                                 bool whatever_its_dates = false);
 
   // What Stream::peer_name() says at the other end.
   const std::string& name() const { return name_; }

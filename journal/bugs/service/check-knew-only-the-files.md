@@ -16,7 +16,7 @@ Found by an independent tester, whose case was lost. We then tried the ways that
 
 **Fix.** The agent answers `Examine` with what it has read, and tries the rest itself, under its own user, sandbox and limits. `check` calls the VMMs' socket as the library does.
 
-**Not seen by it.** A firewall between the hosts, and a launcher that starts and then fails.
-A libvirtd that is older than `qemu.conf` is now a warning: `test_check_tells_of_a_libvirtd_that_was_not_restarted`.
+**Not seen by it.** A firewall between the hosts, and a launcher that has yet to fail since the agent started: to try one would start a VMM.
+A launch that has brought no VMM is a warning until another does, and so is a libvirtd that is older than `qemu.conf`: `test_check_tells_of_a_libvirtd_that_was_not_restarted`.
 
 **Tests.** [test_check.py](../../../tests/test_check.py).

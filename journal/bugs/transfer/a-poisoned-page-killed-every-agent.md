@@ -1,6 +1,6 @@
 # One poisoned page killed the source's agent, and every agent after it
 
-**Fixed.** Cost: that VM's memory is read through its file from then on, which is slower. Each loan is copied once more. A restarted agent first reads a ledger's bitmaps, which are 50 MB for 768 GiB. In postcopy the page itself is lost, and nothing can bring it back.
+**Partly fixed.** An error in a ledger's bitmaps still ends one agent. Cost: that VM's memory is read through its file from then on, which is slower. Each loan is copied once more. A restarted agent first reads a ledger's bitmaps, which are 50 MB for 768 GiB. In postcopy the page itself is lost, and nothing can bring it back.
 
 Found by the audit. A memory error in a VM's page raised SIGBUS in the agent that read it. Each new agent picked the move up and read it again, so all other VMs of the host waited too.
 
@@ -20,5 +20,8 @@ A source does without the page, and takes every chunk for sent. A destination th
 - That cure then let a destination take a VM though it had met the page in the pause, and could write no more. Before the handover the move now fails, and the VM stays.
 - Once a vCPU asked for the bad page, each lane took it first, went down over it and took it again, so that no other fault was served. Now its chunk is withheld from the lanes, and tried twice a second.
 
-**Test.** The cases of a poisoned page in [test_refused_pages.py](../../../tests/test_refused_pages.py). The error is acted out by a preloaded library, which raises the kernel's signal and
+**An attempt to spare that restart.** We let a page of a source's bitmaps become zeros in the running agent, as one of fingerprints does. The agent lived, and the move completed with 64 stale blocks:
+it took a chunk that had become a hole for one that it had never sent. A signal handler cannot put right what a step has already read, and a destination cannot do without its page at all. So the restart stays.
+
+**Test.** `test_a_poisoned_page_of_a_ledgers_bitmaps_ends_no_agent` is expected to fail, and shows those stale blocks under the attempt. The cases of a poisoned page in [test_refused_pages.py](../../../tests/test_refused_pages.py). The error is acted out by a preloaded library, which raises the kernel's signal and
 fails the read. No real page was poisoned.

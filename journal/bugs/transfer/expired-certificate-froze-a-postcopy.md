@@ -1,6 +1,6 @@
 # An expired certificate, or a stepped clock, froze a postcopy that was cut
 
-**Partly fixed.** An agent that restarts meanwhile still needs certificates that are in date. Cost: each handshake hashes the peer's chain.
+**Fixed.** Cost: each handshake hashes the peer's chain, and a move's first lane makes a link in /run. An agent that has had a move since the boot starts with a certificate that is out of date, and needs a reload for the next.
 
 Known by reading, and then shown with a preloaded `time()` that steps one agent's clock. After a cut no lane came back, and the VM waited for its pages.
 
@@ -15,10 +15,17 @@ Signatures, names and revocations are checked as before. So nobody can do more t
 | Keep the digest in the ledger, where it outlives the agent | A VMM can write there, and so could choose whom its agent trusts |
 | Resume the TLS session | It skips the check of revocations, and the last release gives no tickets |
 
-**What is left.** A restarted agent knows no chain, and one whose own certificate is out of date does not start. The last release's agent checks dates as before.
-The debrief needs a certificate that is in date, and so does a source that was cut off just as the destination ended, and has to ask how.
-An independent tester showed that with a destination whose VMM dies in the cut, after the handover: the VM stays paused at the source. That has no test.
-The tester also renewed a certificate in mid-move, and then stepped the peer's clock. The peer has never seen that one in date, and to take it would widen who is trusted.
-Renewing the certificate, or mending the clock, lets each go on.
+**The first fix left three ways,** of which an independent tester showed the last two.
+
+| how it froze | cause | fix |
+| --- | --- | --- |
+| An agent restarted | It knew no chain, and did not start with its own certificate | [`Acquaintances`](../../../src/agent/host/acquaintances.h) keeps the chains of the last 1,024 moves beside the socket, where no VMM can write. If there are any, the agent overlooks its own dates |
+| The destination's VMM died in the cut | The chain was forgotten with the migration, so the source could not hear that the VM was its own again | The chain outlasts the migration, and may hear its ending |
+| The certificate was renewed in mid-move | The peer had never seen that one in date | One of the same name counts too, if its whole chain lasts longer than the known one |
+
+The last does trust one more certificate. But the CA has signed it for that host, it is not revoked, and it is either less out of date than the one that is forgiven, or will be good later anyway.
+An older certificate of that name, as a thief might have, is still refused. To show the old certificate again would do only for a source: a destination shows its own before it knows the move.
+
+**Limits.** The last release's agent checks dates as before. A `retry`, a debrief and the calls after a move's end need certificates that are in date. A renewal does not count if its CA expires first.
 
 **Tests.** [test_certificate_dates.py](../../../tests/test_certificate_dates.py).

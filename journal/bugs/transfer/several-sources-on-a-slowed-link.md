@@ -1,6 +1,6 @@
 # Several sources on a link that has slowed down put too much bulk ahead of a fault
 
-**Partly fixed.** One of 600 seeds still fails, where 11 of 320 did. All figures here are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
+**Partly fixed.** About one seed in 500 still fails, where 11 of 320 did. But for the last section, the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
 
 To prove the bound on bulk at 50 and 100 Gbit, we wrote a family of seeds, `fast`. A third of its runs have a source for each VM, and in a third the link drops to 25 Gbit.
 No older family has both. Of its first 100 seeds, 14, 23, 55 and 65 had 593 to 1,305 KiB ahead of a fault, over 50 ms after the drop. All four have both.
@@ -26,6 +26,13 @@ bulk came back after 167 µs of a page's 670, queued behind the page, and met th
 The fourth then takes them for tenants, and sends its set share of 100 Gbit into 25. A fault meets 12 MiB, and met 14 before the cure.
 No source can tell its fellows' queue from a tenant's. The destination sees what all of them deliver together, and could tell them the rate.
 
-The family is a patch beside this page in that commit. Every family in the tree is soaked with fresh seeds, so it goes in when seed 470 passes.
-
 **Test.** `FlowTest.HoldsBulkForAsLongAsTheFaultsOfOthersTakeOnASlowerLink`, for the first cause.
+
+## On today's code
+The family is now in the tree, but is not soaked. Of its first 2,600 seeds five fail, and seed 470 is not among them: none came near 12 MiB.
+Four have two sources on a link of 100 Gbit that has not slowed, and 519 to 649 KiB. The 35 µs of queue that sources let stand are 427 KiB at that rate. Seed 1435 has four sources just after a drop, and 1,078 KiB.
+
+**An attempt.** We let no more than 128 KiB stand. That mended the four, but of the first 1,500 seeds two still failed where four had, by 578 and 614 KiB after a drop.
+It was not kept: real threads are late by more than the 10 µs that it leaves, and we could not measure what that costs on such a link.
+
+`test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link` is expected to fail.
