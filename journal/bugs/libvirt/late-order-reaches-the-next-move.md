@@ -13,4 +13,4 @@ While its `virsh` runs, it keeps asking, and kills that once the order is no lon
 
 **What was weighed.** The move's id as a further argument would change what a site's own command gets. To stop the unit, the agent would need one more right from polkit, and would have to be running.
 
-**Test.** `test_a_late_order_does_not_reach_the_domains_next_move` and `test_a_virsh_that_is_held_up_ends_with_its_move`.
+**Test.** `test_a_late_order_does_not_reach_the_domains_next_move` and `test_a_virsh_that_is_held_up_ends_with_its_move`. [test_libvirt_late_orders.py](../../../tests/test_libvirt_late_orders.py) freezes the whole order, and is expected to fail.

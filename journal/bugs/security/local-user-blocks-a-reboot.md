@@ -28,6 +28,16 @@ Then that held only for a process that began while an agent was up, which a VMM 
 
 Their links and `fdinfo` are the same, and a user without privilege can read none of them. So even root cannot tell the second from the third by these, and would grant a reboot over a VM.
 
+**An attempt by the login's user.** `/proc/PID/loginuid` can be read by anyone, and a user cannot change it. So we passed over a process that runs as the user who logged in, if that user may not run VMs.
+
+| the process | the reboot |
+| --- | --- |
+| A stranger who has logged in | Granted, as it should be |
+| A stranger without a login, as a daemon's account is | Still held up |
+| A real VMM that booted its VM as root while the agent was down, then became the user who had logged in, and stalled | **Granted, over the VM** |
+
+The last is what `sudo` and QEMU's `-runas` make, so it was undone. A lock on `/dev/userfaultfd` is a trace that no stranger could forge, but the last release's library takes none, so a stranger would pose as that.
+
 **What remains.** A stranger who copies a VMM's thread holds the reboot up, and `pageferry hosts` names the process. If it began while the agent was down, it also passes for a VMM on the host itself, as for a shutdown.
 All that an agent without privilege can read of it is the same as for a VMM that has given up root, or can be made so, and a library that runs already leaves no other trace. Ending the VM would be worse, so that part of the fix was undone.
 `test_no_reboot_is_granted_over_what_may_have_booted_unseen_and_then_given_up_root` shows the loss.
