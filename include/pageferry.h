@@ -324,7 +324,8 @@ const void* pageferry_state_data(const pageferry_state* state, size_t* length);
 
 /* For a `save` that waits for a fence of the VMM's own. With 1: the state is complete. If the VMM
  * dies before `save` has returned, the VM is then kept for an operator's `retry`, and is not lost.
- * With 0: that state must never run after all. */
+ * With 2: the fence has marked it too, so the move goes on by itself. With 0: that state must never
+ * run after all. */
 void pageferry_state_keep(pageferry_state* state, int keeps);
 
 /* What such a fence needs to know in `save`, `load` and `resume`. Each is 0 if it is not known. */

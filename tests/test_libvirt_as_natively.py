@@ -38,6 +38,19 @@ def test_a_domain_that_is_no_whole_number_of_huge_pages_moves(cloud):
     assert beta.state("db1") == "running (migrated)"
 
 
+@pytest.mark.parametrize("memory, flags", [("private", []), ("small", ["--parallel"])])
+def test_a_paused_domain_that_qemu_has_brought_can_leave_and_be_saved(cloud, memory, flags):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = booted(cloud, memory=memory, vcpus=1)
+    alpha.virsh("suspend", "db1")
+    for source, destination in (alpha, beta), (beta, alpha):
+        (move := Move(domain, source, destination, *flags)).succeed()
+        assert move.why_native()
+    alpha.virsh("save", "db1", state := cloud.storage / "state")
+    alpha.virsh("restore", state, "--running")
+    domain.audit()
+
+
 def test_preallocated_memory_arrives_allocated(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = firmware_only(cloud, "<allocation mode='immediate'/>", mib=128, memory="small")

@@ -114,6 +114,8 @@ const void* pageferry_state_data(const pageferry_state* state, size_t* length) {
 void pageferry_state_keep(pageferry_state* state, int keeps) {
   keeps != 0 && !state->incomplete ? state->notes->keep_state(state->bytes)
                                    : state->notes->drop_state();
+  state->is_marked = keeps == 2 && !state->incomplete;
+  if (state->is_marked) state->notes->note_state_is_marked();
 }
 
 pageferry_move pageferry_latest_move(pageferry_vm* vm) {

@@ -55,7 +55,7 @@ Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
     return fail("the VM's state exceeds {}, or the VMM's memory", format_size(kMaxStateBytes));
   }
   PF_TRY(saved);
-  notes.keep_state(state.bytes);
+  if (!state.is_marked) notes.keep_state(state.bytes);
   Result<> marked = fence_.after_save(state.bytes);
   if (!marked && marked.error().kind == Error::Kind::kRefused) notes.drop_state();
   PF_TRY(marked);

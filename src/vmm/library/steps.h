@@ -16,6 +16,7 @@
 struct pageferry_state {
   std::vector<std::byte> bytes;
   bool incomplete = false;  // An append has failed.
+  bool is_marked = false;   // And kept, by the VMM's own word.
   pageferry::vmm::LedgerNotes* notes = nullptr;
 };
 

@@ -29,6 +29,8 @@ class Departure final : public Job {
   // A guest that ran has stopped, on this command of libvirt's if it has given one.
   void handle_stop(std::string_view command) { was_suspended_ |= command == "stop"; }
   void handle_qemu_status(const std::string& status) override;
+  // The state is where it outlives this QEMU, which is a little after QEMU has written it.
+  void handle_saved();
   Result<> regain_disks() override;
   void handle_progress(const Progress& progress) override;
   Instant handle_time() override;
@@ -53,6 +55,7 @@ class Departure final : public Job {
   Answer answer_desertion(const std::string& command);
   void keep_vm();
   void cancel_save();
+  void tell_of_save();
   Result<> steer();
   void follow_phase();
   Instant remind_of_completion();
@@ -87,6 +90,7 @@ class Departure final : public Job {
   std::optional<std::string> obstacle_;
   bool is_supported_ = true;  // Its definition and flags.
   bool has_sent_memory_ = false;
+  bool is_state_kept_ = false;
 
   std::optional<Progress> progress_;
   std::string save_status_;  // Of the migration that carries the device state.

@@ -77,6 +77,19 @@ TEST_F(Leaving, ADomainThatComesBackAfterLibvirtsContWasRefusedIsRun) {
   EXPECT_THAT(to_qemu, testing::Contains(testing::EndsWith("cont")));
 }
 
+TEST_F(Leaving, LibvirtHearsOfTheSaveOnlyOnceTheStateWouldOutliveQemu) {
+  keeps_state_at_once = false;
+  run_to_precopy();
+  pause();
+  command("migrate-continue");
+  for (const char* status : {"device", "completed"}) qemu_shows(status);
+  EXPECT_EQ(to_libvirt.back(), "device");
+  EXPECT_FALSE(logged.contains("is saved"));
+  dialogue.handle_saved();
+  EXPECT_EQ(to_libvirt.back(), "completed");
+  EXPECT_TRUE(logged.contains("is saved"));
+}
+
 TEST_F(Leaving, TheDisksAreNotTakenWhileTheOfferStands) {
   run_to_offer();
   command("blockdev-set-active");

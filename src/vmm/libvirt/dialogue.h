@@ -31,6 +31,7 @@ class Dialogue {
   void handle_qemu_line(const std::string& line);
 
   void handle_progress(const Progress& progress);
+  void handle_saved();
   void handle_resumed();
   void handle_review(const Review& review);
   void handle_stream();
@@ -68,6 +69,7 @@ class Dialogue {
   Domain& domain_;
   bool incoming_;  // And neither kind of migration has begun.
   bool arrives_natively_ = false;
+  bool lacks_disks_ = false;    // QEMU's own migration leaves them alone until the guest runs.
   std::string why_native_;      // Of the latest migration, unless `departure_` knows.
   std::optional<Json> doomed_;  // Takes the place of QEMU's reply to `migrate-incoming`.
   bool memory_may_differ_ = false;

@@ -19,6 +19,7 @@ class ManagedVm final : private qemu::Manager {
  public:
   // What the library's threads have to say.
   struct News {
+    bool saved = false;
     bool resumed = false;
     std::vector<Progress> progress;
     std::optional<Review> review;
@@ -55,6 +56,7 @@ class ManagedVm final : private qemu::Manager {
   bool may_start_log() override;
   bool may_pause() override;
   bool may_take() override { return may_take_; }
+  void handle_saved() override;
   void handle_resumed() override;
   void handle_progress(const pageferry_progress& progress) override;
 

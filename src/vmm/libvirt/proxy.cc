@@ -116,6 +116,7 @@ bool Proxy::take_turn() {
     dialogue_.handle_qemu_line(line->text);
   }
   if (qemu_.is_closed()) return false;
+  if (news.saved) dialogue_.handle_saved();
   if (news.resumed) dialogue_.handle_resumed();
   if (news.review) dialogue_.handle_review(*news.review);
   for (const Progress& progress : news.progress) dialogue_.handle_progress(progress);

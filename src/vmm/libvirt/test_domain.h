@@ -41,6 +41,7 @@ class TestDomain : private Domain {
   }
   void qemu_shows(const std::string& status) {
     qemu_sends({{"event", "MIGRATION"}, {"data", {{"status", status}}}});
+    if (status == "completed" && keeps_state_at_once) dialogue.handle_saved();
   }
   void agent_says(pageferry_phase phase, bool with_postcopy = false) {
     progress.phase = phase;
@@ -72,6 +73,7 @@ class TestDomain : private Domain {
   Result<> agent;
   Result<> disks;
   bool pause_has_begun = false;
+  bool keeps_state_at_once = true;
 
   // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
   Lines to_libvirt;

@@ -23,6 +23,8 @@ class Manager {
   virtual bool may_pause() = 0;
   // False while it may still end this QEMU, to which the VM is coming, as a move that has failed.
   virtual bool may_take() = 0;
+  // The VM's state is where it outlives this QEMU.
+  virtual void handle_saved() = 0;
   // The VM is this host's again, or at last, and QEMU's `cont` is no longer held back.
   virtual void handle_resumed() = 0;
   virtual void handle_progress(const pageferry_progress& progress) = 0;
