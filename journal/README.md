@@ -10,12 +10,12 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 <!-- ./dev journal writes from here -->
 - [A host that crashes just as it is granted a reboot counts as patched](bugs/fleet/crash-passes-for-a-patch.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](bugs/fleet/record-waits-for-abandon.md): open.
-- [A copy that has never run writes its images, and outdates no other boot](bugs/ownership/copy-that-never-ran-writes.md): open.
-- [A state that the mark no longer names runs](bugs/ownership/mark-forgets-a-state.md): open.
+- [An operator's own command can order postcopy behind a manager's back](bugs/ownership/own-command-goes-behind-the-manager.md): open.
 - [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](bugs/fleet/clocks-decided-which-moves-count.md): partly fixed.
-- [A VM that went with its source was passed over if its move had no claim](bugs/fleet/lost-with-its-source-without-a-claim.md): partly fixed.
+- [A drain's deadline put all of a host's VMs into postcopy at once](bugs/fleet/deadline-hurries-all-at-once.md): partly fixed.
+- [A drain's dry run promises a domain that pageferry then refuses](bugs/fleet/dry-run-promises-a-refused-domain.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](bugs/fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
 - [A late order of postcopy reached the domain's next move](bugs/libvirt/late-order-reaches-the-next-move.md): partly fixed.
@@ -25,6 +25,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A boot on the image below a snapshot leaves the paused copy fresh](bugs/ownership/boot-below-a-snapshot.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](bugs/ownership/half-a-mark.md): partly fixed.
 - [A host boots a VM though another would have said that it runs](bugs/ownership/host-has-no-lead.md): partly fixed.
+- [A state that the mark no longer names runs](bugs/ownership/mark-forgets-a-state.md): partly fixed.
 - [QEMU's own stream makes a stale copy fresh](bugs/ownership/qemus-stream-makes-a-copy-fresh.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](bugs/ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [A boot that is refused destroys the only copy](bugs/ownership/refused-boot-destroyed-the-copy.md): partly fixed.
@@ -34,24 +35,27 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [A lock that the storage has dropped is never taken again](bugs/ownership/storage-drops-the-lock.md): partly fixed.
 - [A supervisor's boot gets into the blackout of a later move](bugs/ownership/supervisor-takes-the-blackout.md): partly fixed.
 - [A boot is left to a fence that cannot refuse it](bugs/ownership/unfenced-vm-is-recorded-as-fenced.md): partly fixed.
+- [A VM was lost whose source's VMM died in a resume that had not started it](bugs/ownership/vmm-died-in-its-resume.md): partly fixed.
 - [A paused copy runs on a disk that was written without a mark](bugs/ownership/writer-leaves-no-mark.md): partly fixed.
-- [A guest was moved onto a base that differs between the samples](bugs/qemu/base-differs-between-the-samples.md): partly fixed.
 - [The vCPUs' vendor, address bits and enlightenments were not compared](bugs/qemu/cpu-settings-were-not-compared.md): partly fixed.
 - [A base with the same data kept a VM on its host](bugs/qemu/identical-base-is-refused.md): partly fixed.
 - [No alert fired for a VM that its move left paused](bugs/reporting/no-alert-for-a-vm-left-paused.md): partly fixed.
 - [No alert fired for a lost VM whose source said `unknown`](bugs/reporting/no-alert-for-an-unknown-ending.md): partly fixed.
 - [One move has several blackouts](bugs/reporting/one-move-has-several-blackouts.md): partly fixed.
+- [An agent that starts without a move's record forgets its ending](bugs/reporting/start-without-a-record-forgets-an-ending.md): partly fixed.
+- [An order said "stays at the source" of a domain that moved or was lost](bugs/reporting/unanswered-libvirtd-meant-no.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](bugs/security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](bugs/security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [A hostile host can put off another's reboot](bugs/security/hostile-host-puts-off-a-reboot.md): partly fixed.
 - [Any local user could keep a host from being rebooted](bugs/security/local-user-blocks-a-reboot.md): partly fixed.
+- [An orderly shutdown did not wait for postcopy](bugs/service/shutdown-in-postcopy.md): partly fixed.
 - [The judges excused too much, and blamed wrongly](bugs/tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](bugs/tests/random-checks-missed-the-worst-bugs.md): partly fixed.
-- [An expired certificate, or a stepped clock, froze a postcopy that was cut](bugs/transfer/expired-certificate-froze-a-postcopy.md): partly fixed.
+- [One poisoned page killed the source's agent, and every agent after it](bugs/transfer/a-poisoned-page-killed-every-agent.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (129), [libvirt](bugs/libvirt/README.md) (60), [ownership](bugs/ownership/README.md) (139), [qemu](bugs/qemu/README.md) (73), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (49), [tests](bugs/tests/README.md) (23), [transfer](bugs/transfer/README.md) (49).
+All bugs, by area: [fleet](bugs/fleet/README.md) (130), [libvirt](bugs/libvirt/README.md) (61), [ownership](bugs/ownership/README.md) (141), [qemu](bugs/qemu/README.md) (75), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (23), [transfer](bugs/transfer/README.md) (49).
 <!-- to here -->
 
 ## The rest

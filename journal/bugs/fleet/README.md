@@ -7,7 +7,8 @@
 | [A host that crashes just as it is granted a reboot counts as patched](crash-passes-for-a-patch.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
-| [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | partly fixed |
+| [A drain's deadline put all of a host's VMs into postcopy at once](deadline-hurries-all-at-once.md) | partly fixed |
+| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
@@ -49,7 +50,6 @@
 | [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | fixed |
 | [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
 | [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
-| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | fixed |
 | [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
 | [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
@@ -73,6 +73,7 @@
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
 | [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
+| [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | fixed |
 | [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
 | [A sound move to a forgotten host paused a rollout](move-to-forgotten-host-called-lost.md) | fixed |

@@ -46,6 +46,7 @@
 | [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
 | [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
 | [An order for a domain that was moving already hid the real move](order-hid-the-move-under-way.md) | fixed |
+| [The phase of an ordered move fell from postcopy to handover](ordered-move-fell-back-to-handover.md) | fixed |
 | [The packaged mover could never move a paused domain](packaged-mover-and-a-paused-domain.md) | fixed |
 | [The packaged mover moved instances behind Nova's back](packaged-mover-moved-novas-instances.md) | fixed |
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |

@@ -4,12 +4,12 @@
 
 | bug | state |
 | --- | --- |
-| [A copy that has never run writes its images, and outdates no other boot](copy-that-never-ran-writes.md) | open |
-| [A state that the mark no longer names runs](mark-forgets-a-state.md) | open |
+| [An operator's own command can order postcopy behind a manager's back](own-command-goes-behind-the-manager.md) | open |
 | [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
+| [A state that the mark no longer names runs](mark-forgets-a-state.md) | partly fixed |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | partly fixed |
@@ -19,6 +19,7 @@
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
 | [A supervisor's boot gets into the blackout of a later move](supervisor-takes-the-blackout.md) | partly fixed |
 | [A boot is left to a fence that cannot refuse it](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
+| [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | partly fixed |
 | [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
@@ -39,6 +40,7 @@
 | [A `cancel` is confirmed, and a `retry` then moves the VM after all](cancel-confirmed-before-the-resume.md) | fixed |
 | [Closing a rebooted destination's record makes the source discard its whole copy](closed-record-discards-the-only-copy.md) | fixed |
 | [A managed move that had completed was called `unknown` after a restart on an old disk](completed-move-called-unknown.md) | fixed |
+| [A copy that has never run writes its images, and outdates no other boot](copy-that-never-ran-writes.md) | fixed |
 | [A source that had crashed did not say that its VM had arrived stopped](crashed-source-misses-a-stopped-arrival.md) | fixed |
 | [A detach went unheard if the connection had just broken](detach-on-a-broken-connection.md) | fixed |
 | [A VM that is detached during its resume keeps the fence's lock](detached-vm-keeps-the-lock.md) | fixed |
@@ -97,6 +99,7 @@
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
 | [Storage that was read-only for a moment bars every later move](read-only-spell-bars-every-move.md) | fixed |
 | [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
+| [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
 | [A `take-back` that the fence refused lost the VM](refused-take-back-loses-the-vm.md) | fixed |
@@ -140,6 +143,5 @@
 | [A VM that was left paused could be overlooked, or go unnoticed](vm-left-paused-goes-unnoticed.md) | fixed |
 | [A VM that was lost with its source did not pause the rollout](vm-lost-with-its-source-pauses-nothing.md) | fixed |
 | [The destination took a VM for a VMM that had died](vm-taken-for-a-dead-vmm.md) | fixed |
-| [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | fixed |
 | [VMs that share an image undo each other's marks](vms-undo-each-others-marks.md) | fixed |
 | [A boot that has waited runs on a qcow2's old tables](waiting-boot-has-old-tables.md) | fixed |

@@ -4,10 +4,10 @@
 
 | bug | state |
 | --- | --- |
-| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
+| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
@@ -50,11 +50,13 @@
 | [Turning `multifd` on just after the save crashed the source's QEMU](multifd-just-after-the-save-crashes-qemu.md) | fixed |
 | [Our own query crashed QEMU after a stream that was not dismissed](our-query-crashed-qemu-after-a-stream.md) | fixed |
 | [A VM moved without its disk's overlay](overlay-stayed-behind.md) | fixed |
+| [QEMU's own postcopy could not be resumed](own-postcopy-could-not-be-resumed.md) | fixed |
 | [A paused guest's clock went back when it moved a second time](paused-guests-clock-went-back.md) | fixed |
 | [A VM that moved paused lost its firmware's variables](paused-vm-lost-its-flash.md) | fixed |
 | [A domain's memory is taken to be what it started with](plugged-memory-is-not-followed.md) | fixed |
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | fixed |
 | [`qom-set` swapped a disk behind the comparison of the disks](qom-set-swaps-a-disk-unnoticed.md) | fixed |
+| [A VM that reads a volume which another writes could not move](reader-of-a-shared-volume-stayed.md) | fixed |
 | [A guest that rebooted as its move began aborted QEMU](reboot-as-the-log-began-aborted-qemu.md) | fixed |
 | [A move that was refused spoilt the checkpoints of the domain that stayed](refused-domain-lost-its-checkpoints.md) | fixed |
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |

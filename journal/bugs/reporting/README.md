@@ -7,6 +7,8 @@
 | [No alert fired for a VM that its move left paused](no-alert-for-a-vm-left-paused.md) | partly fixed |
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
 | [One move has several blackouts](one-move-has-several-blackouts.md) | partly fixed |
+| [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | partly fixed |
+| [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | partly fixed |
 | [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
 | [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
@@ -59,13 +61,11 @@
 | [In a shutdown, a source called a move failed that then completed](shutdown-failed-a-running-move.md) | fixed |
 | [A stale move hid the VM's latest, and could be taken over beside it](stale-move-hid-the-latest.md) | fixed |
 | [A managed move whose VMM was only stalled was said to have ended](stalled-vmm-said-to-have-ended.md) | fixed |
-| [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | fixed |
 | [`status VM` is refused once a VM that stayed has exited](status-of-a-name-is-refused.md) | fixed |
 | [Status gave a pace and a time left that it could not know](status-promised-an-end.md) | fixed |
 | [A VMM's text was read as an ending](text-of-a-vmm-read-as-an-ending.md) | fixed |
 | [A destination's time in postcopy was negative](time-in-postcopy-was-negative.md) | fixed |
 | [The time left jumps after a restart of the agent](time-left-jumps-after-a-restart.md) | fixed |
-| [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | fixed |
 | [The command exited with 0 when its output could not be written](unwritten-output.md) | fixed |
 | [`cancel` says that a VM stays at the source, which it has left](vm-said-to-stay-that-had-left.md) | fixed |
 | [A watch without a planner outlasted both `--patience` and `--deadline`](watch-outlasts-its-patience.md) | fixed |

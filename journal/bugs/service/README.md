@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | partly fixed |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
@@ -19,6 +20,7 @@
 | [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
+| [An edited `move-domain` stopped the upgrade](edited-move-domain-stopped-an-upgrade.md) | fixed |
 | [An empty or zero value meant something wider](empty-values-meant-something-wider.md) | fixed |
 | [Every package called itself 0.1.0](every-package-had-one-version.md) | fixed |
 | [A failed `mprotect` ended the agent, and a failed `madvise` a VMM that was lent pages](failed-calls-aborted.md) | fixed |
@@ -41,7 +43,6 @@
 | [Two agents could share a `state_dir`](shared-state-dir.md) | fixed |
 | [A shutdown does not find a socket whose key is quoted](shutdown-calls-the-wrong-socket.md) | fixed |
 | [A shutdown goes ahead in postcopy once ten agents have failed to start](shutdown-gives-up-on-the-agent.md) | fixed |
-| [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | fixed |
 | [An orderly shutdown killed a domain in postcopy](shutdown-killed-an-arriving-domain.md) | fixed |
 | [A shutdown missed a postcopy that only a stalled VMM knew of](shutdown-misses-a-stalled-vmm.md) | fixed |
 | [Configurations, certificates and etcd as sites have them got the wrong complaint, or none](site-setups-named-the-wrong-fault.md) | fixed |

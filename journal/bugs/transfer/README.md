@@ -6,7 +6,7 @@
 | --- | --- |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | open |
-| [An expired certificate, or a stepped clock, froze a postcopy that was cut](expired-certificate-froze-a-postcopy.md) | partly fixed |
+| [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
@@ -14,7 +14,6 @@
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
 | [A dirty log whose first start failed was never started again](a-log-that-failed-to-start-stayed-off.md) | fixed |
 | [`explain` now and then left much of a fault on a small page unexplained](a-neighbours-request-left-a-fault-unexplained.md) | fixed |
-| [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | fixed |
 | [A thread that touched a punched huge page waited until postcopy ended](a-punched-huge-page-was-never-served.md) | fixed |
 | [A host that refused a page of a memfd killed the VMM, or had stale bytes delivered](a-refused-page-of-a-memfd.md) | fixed |
 | [A stray boot in precopy barred the orders that would have saved the VM](boot-in-precopy-bars-every-order.md) | fixed |
@@ -22,6 +21,7 @@
 | [`--check-config` passed files with which the agent could not start](check-config-passed-bad-files.md) | fixed |
 | [`pageferry check` said "ready" of files with which the agent cannot start](check-passed-what-cannot-start.md) | fixed |
 | [`max-rate` with an empty name capped the whole host](empty-name-caps-the-host.md) | fixed |
+| [An expired certificate, or a stepped clock, froze a postcopy that was cut](expired-certificate-froze-a-postcopy.md) | fixed |
 | [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
 | [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
 | [A description that came late matched every machine](late-description-matched-everything.md) | fixed |
