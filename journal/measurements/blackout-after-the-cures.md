@@ -62,3 +62,16 @@ The slowest fault of `busy-2m` was worse in all three pairs, and we suspected th
 | --- | --- | --- |
 | The faults' p99 | 3.4 (3.1 to 3.6) | 3.4 (3.2 to 4.0) |
 | The slowest | 7.3 (5.4 to 26.7) | 5.9 (4.4 to 9.6) |
+
+## With libvirt too, on c799dd65
+The same method. Since b6700620 each local base is watched in the pause, QEMU keeps the fence's lock until the save, and libvirt hears of the save only once the state is kept. The domain is a Linux of 256 MiB under TCG, moved by `virsh migrate --p2p`.
+
+| VM | 17adea34 | worst | c799dd65 | worst |
+| --- | --- | --- | --- | --- |
+| QEMU, 4 vCPUs under TCG | 18.7, 18.3, 18.7 | 23.9 | 23.1, 23.8, 24.5 | 30.3 |
+| The same with a qcow2 | 23.1, 25.0, 20.9 | 28.6 | 30.6, 27.7, 28.4 | 34.4 |
+| The same on a base | 22.8, 28.7, 21.3 | 36.4 | 30.1, 30.0, 29.6 | 35.0 |
+| QEMU, 64 vCPUs under KVM, with a qcow2 | 70.8, 77.4, 69.4 | 90.8 | 72.4, 72.2, 74.3 | 84.5 |
+| A domain | 66.8, 59.6, 61.7 | 76.6 | 65.9, 66.3, 68.4 | 79.5 |
+
+By the medians, all cures together cost 5 ms, 7 on a base, 2 under KVM and 5 for a domain. The last two are within the release's range. A domain with checkpoints, UEFI and network storage were not timed.
