@@ -1,7 +1,15 @@
 # Earlier figures
 
-These are from before deltas and the present control of the link. [docs/performance.md](../../docs/performance.md) has later runs of the same scenarios,
-and [the machine](../../docs/performance.md#earlier-commits). Figures are of 85b3b1e unless another commit is named.
+These are from before deltas and the present control of the link. [docs/performance.md](../../docs/performance.md) has later runs of the same scenarios.
+
+Each of 19 [scenarios](../../lab/scenarios/README.md) ran five times in a row on commit 85b3b1e, with fresh
+seeds, and no run was left out. **All 95 runs were right in every byte, and met all their musts.**
+`./dev bench FILE --runs 5` repeats one. Figures are of that commit unless another is named.
+
+The machine was a VM with 32 AMD EPYC cores. TLS was on, memory was on hugetlb, and traffic went
+through the link emulator, at 25 Gbit and 200 µs each way. The VM ran nothing else, and its host was quiet: in
+the five rounds, of about 210 s each, its cores together waited 2 to 8 s for the host's.
+[On a busy host, musts are missed](#on-a-busy-host).
 
 ## With whole pages
 The baseline is commit 92447ca. On busy-2m it ran in turn with the rounds. † marks earlier runs of it on the same
@@ -130,3 +138,39 @@ machine up for 12 to 132 s, and [8 of the 95 runs missed a must](../measurements
 at worst with a fault p99 of 27 ms. Both the code and the host differ from the rounds of 85b3b1e, so neither alone has the credit.
 On a slightly earlier commit, a host that held one run up for 321 s made database-2m take 37 s, and one that held
 another up for 61 s gave lend-database-2m a p99 of 6.1 ms, and of 23 ms for local faults.
+
+## With page lending
+These vCPUs run on parts of pages ([lending.md](../../docs/lending.md)). The baseline cannot lend.
+
+| scenario | figure | must | aim | median (worst) | stall, s |
+| --- | --- | --- | --- | --- | --- |
+| lend-storm-2m | fault p99 ms | < 5 | 2 | **4.21** (4.43) | 2.2 |
+| lend-storm-1g | fault p99 ms | 10 | 2 | **3.75** (4.39) | 2.4 |
+| | slowest fault ms | | 10 | **4.1** (4.9) | |
+| lend-database-2m | fault p99 ms | < 5 | | **3.41** (3.66) | 96 |
+| | local fault p99 ms | 5 | | **3.20** (4.97) | |
+| | slowest fault ms | | | **128** (224) | |
+| | share of operations done in postcopy | | 0.5 | **0.55** (0.51) | |
+
+Lending cuts the stall of storm-2m from 90 s to 2.2 s, and more than doubles the database's. Its margins are
+thin: on another machine, and a slightly earlier commit, one run of lend-storm-2m in seven had a p99 of 5.00 ms.
+
+## Size, cost and a throttled link
+These are single runs of `./dev trial` on commit 7a4cdc0, on the same kind of machine and with TLS.
+
+| busy-2m at | blackout, ms | fault p50, p99 and slowest, ms | link busy | extra memory, MiB | allowed |
+| --- | --- | --- | --- | --- | --- |
+| 4 GiB | 2.8 | 1.92, **5.05**, 5.8 | 95.0% | 52 | 276 |
+| 16 GiB | 7.1 | 1.81, 3.79, 15.4 | 96.2% | 102 | 338 |
+| 48 GiB | 3.9 | 1.92, 4.52, 29.8 | 94.9% | 234 | 502 |
+
+- **Size.** The blackout and the median fault do not grow, but the slowest fault did. Extra memory grows
+  by 4.1 MiB for each GiB. The smallest VM's p99 is over 5 ms. The host held these runs up for 21 s in
+  all, and nothing larger was run.
+- **Cost.** An idle agent takes 0.03 to 0.04% of a core. Over bare loopback, 3, 6 and 8 lanes carry 25, 46
+  and 56 Gbit, for 2.8, 5.4 and 7.3 cores at the source and 2.6, 5.0 and 6.4 at the destination.
+- **A silent drop to 9 Gbit.** The bound on bulk held again after 49.5 ms with bulk alone, where 50 are
+  allowed, and after 12.6 ms with faults. The full rate was back 37 and 26 ms after the link's.
+- **A link of 0.4 Gbit that is taken for 25.** No lane reconnected, and the link was 98.8% busy. Bulk ahead
+  reached 4,906 KiB in the first second and 170 KiB after it. The slowest fault took 118 ms, against 49
+  with the right rate.
