@@ -459,6 +459,19 @@ def test_a_key_of_very_many_parts_is_refused(host):
             assert host.attempt(command).returncode == 2
 
 
+def test_check_tells_when_novas_cores_have_changed(host, a):
+    def finding():
+        said = host.attempt(f"pageferry --socket {a.api_socket} check --json").stdout
+        return next(it for it in json.loads(said)["checks"] if it["name"] == "Nova's cores")
+
+    for cores, shared in ("4-15", "4-15"), ("2-15", "2-3"):
+        host.write(NOVA_CONF, f"[compute]\ncpu_dedicated_set = {cores}\n")
+        found = finding()
+        assert found["level"] == "warning" and f"run on {shared}," in found["detail"]
+        host.run("pageferry adopt")
+        assert finding()["level"] == "ok"
+
+
 def test_the_agent_keeps_off_dedicated_cores_as_they_change(host):
     for nova, isolated, cores in [
         ("[compute]\r\ncpu_dedicated_set = 4-12, ^8 ,15\r\n", "", "0-3,8,13-14"),

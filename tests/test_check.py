@@ -7,6 +7,7 @@ import signal
 import socket
 
 import pytest
+from known import known_issue, the_known_issue
 from rig import PROGRAMS, wait_until
 from rig.certificates import Authority
 from rig.host import write_toml
@@ -56,6 +57,14 @@ def test_a_launcher_that_has_failed(rig, a, launcher, said):
     vm.expect(b)
     assert a.wait(id).outcome == "completed"
     assert "last launch" not in findings(b, "warning")
+
+
+@known_issue("to try a launcher would start a VMM")
+def test_a_launcher_that_has_yet_to_fail(rig):
+    host = rig.host("a", {"launcher.command": ["false"]})
+    told = findings(host) | findings(host, "warning")
+    with the_known_issue():
+        assert any("launch" in name for name in told)
 
 
 def test_settings_that_the_agent_has_yet_to_take_up(a):

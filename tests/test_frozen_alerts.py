@@ -1,5 +1,6 @@
 """The series behind the alerts for a VM that its move has left stopped, or running twice."""
 
+import os
 import re
 import signal
 
@@ -70,6 +71,19 @@ def test_a_vm_that_has_arrived_stopped_is_stuck_until_it_has_run(rig, a):
     arriving.monitor.execute("stop")
     wait_until(lambda: b.vms()["db1"].paused, "the agent to hear of it")
     assert not values(b, waiting)
+
+
+def test_so_is_one_whose_vmm_does_not_tell_whether_it_runs_until_that_has_gone(rig, a):
+    b, file, waiting = scraped_host(rig, "b"), image(rig), "pageferry_migration_waiting"
+    os.unlink(f"{b.vmm_socket}.facts")  # Only QEMU calls that.
+    Counting(rig, a, QEMU, *drive(file)).await_counting()
+    arriving = Counting(rig, b, QEMU, *drive(file), incoming=True)
+    with held_before_the_handover(a, b):
+        lock(rig, file)
+    assert b.wait("db1").arrived_stopped
+    assert values(b, waiting) == [1]
+    arriving.process.kill()
+    wait_until(lambda: not values(b, waiting), "the alert to end", every=0.1)
 
 
 def test_a_restart_of_the_agent_hides_no_vm_that_runs_twice(rig, b):

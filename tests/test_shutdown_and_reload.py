@@ -3,9 +3,11 @@
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
+from known import known_issue, the_known_issue
 from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.host import write_toml
@@ -113,6 +115,15 @@ def test_a_shutdown_cancels_qemus_own_precopy_at_its_source(rig):
     assert shut_libvirts_host_down(rig, move.source).wait() == 0
     assert not move.source.job("db1")["Job type"]
     assert move.process.wait() != 0 and move.source.state("db1").startswith("running")
+
+
+@known_issue("libvirt has no cancel at a destination")
+def test_qemus_own_precopy_gets_no_postcopy_on_a_host_whose_shutdown_has_gone_on(rig):
+    move = moving_by_itself(rig)
+    assert shut_libvirts_host_down(rig, move.destination).wait() == 0
+    order = subprocess.run(move.source.virsh_command("migrate-postcopy", "db1"))
+    with the_known_issue():
+        assert order.returncode != 0
 
 
 def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):

@@ -145,9 +145,12 @@ std::vector<v1::Migration> LibvirtControl::frozen() {
   for (const Account& move : all) {
     const v1::Migration& status = move.status;
     auto has_yet_to_start = [&] {
-      const int64_t stopped = stopped_unix_ms(status.vm()).value_or(0);
-      return stopped != 0 && stopped <= ended_unix_ms(status) &&
-             &move == latest_of(all, status.vm());
+      if (&move != latest_of(all, status.vm())) return false;
+      if (const std::optional<int64_t> stopped = stopped_unix_ms(status.vm()))
+        return *stopped != 0 && *stopped <= ended_unix_ms(status);
+      // Only QEMU tells when its guest has started.
+      return unix_ms() < ended_unix_ms(status) + 1h / 1ms &&
+             std::ranges::count(agent_.vms(), status.presence_id(), &v1::Vm::presence_id) > 0;
     };
     if (status.role() == v1::ROLE_SOURCE
             ? status.still_paused() && status.guest() == v1::GUEST_PAUSED_BY_MOVE

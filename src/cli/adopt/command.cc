@@ -113,14 +113,19 @@ Result<Cores> cores_in(const fs::path& file, Result<Cores> (*parse)(std::string_
   return about(file, parse(PF_TRY(read_text(file))));
 }
 
-// The value that threads.cpus should get, or "" if it is right as it is.
-Result<std::string> choose_cores(const Config& config) {
+Result<Cores> novas_cores() {
   Cores dedicated;
   for (const char* folder :
        {"/etc/nova", "/etc/nova/nova.conf.d", "/etc/nova/nova-compute.conf.d"}) {
     for (const fs::path& file : files_in(folder, ".conf"))
       dedicated.merge(PF_TRY(cores_in(file, dedicated_by_nova)));
   }
+  return dedicated;
+}
+
+// The value that threads.cpus should get, or "" if it is right as it is.
+Result<std::string> choose_cores(const Config& config) {
+  Cores dedicated = PF_TRY(novas_cores());
   auto is_dedicated = [&](unsigned core) { return dedicated.contains(core); };
   if (std::ranges::any_of(config.threads.cpus, is_dedicated)) {
     return fail(kRefused, "threads.cpus has some of cores {}, which Nova dedicates to VMs",
@@ -277,6 +282,18 @@ Result<> undo(const Plan& announced, const Options& options) {
 }
 
 }  // namespace
+
+Finding check_novas_cores(const Config& config) {
+  constexpr std::string_view kRemedy = "run `pageferry adopt`, as root";
+  Result<Cores> taken = novas_cores();
+  if (!taken) return {Finding::Level::kWarning, taken.error().message, std::string(kRemedy)};
+  const std::vector<unsigned>& ours = config.threads.cpus;
+  std::erase_if(*taken, [&](unsigned core) { return !ours.empty() && !std::ranges::count(ours, core); });
+  if (taken->empty()) return {Finding::Level::kOk, "the agent keeps off those that are for VMs"};
+  return {Finding::Level::kWarning,
+          fmt::format("the agent may run on {}, which Nova dedicates to VMs", format_cores(*taken)),
+          std::string(kRemedy)};
+}
 
 Exit adopt(const Options& options) {
   Fd lock = options.dry_run ? Fd() : PF_TRY(lock_packages());
