@@ -40,15 +40,24 @@ def test_a_setting_that_lets_the_agent_start_and_fails_it_later(rig, settings, n
     assert list(findings(rig.host("a", settings))) == [name] * bool(name)
 
 
-@pytest.mark.parametrize("launcher, said", [("exit 3", "status 3"), ("exit 0", "in time")])
-def test_a_launcher_that_has_failed(rig, a, launcher, said):
+def with_a_failed_launch(rig, a, launcher, timeout):
     (script := rig.directory / "launcher").write_text(launcher)
-    b = rig.host("b", {"launcher.command": ["sh", str(script)], "launcher.timeout": "3s"})
+    b = rig.host("b", {"launcher.command": ["sh", str(script)], "launcher.timeout": timeout})
     (vm := rig.vm(SMALL)).boot(a)
     assert "last launch" not in findings(b, "warning")
     assert a.wait(a.migrate(vm.name, b).id).outcome == "failed"
-    assert said in findings(b, "warning")["last launch"]
     assert b.cli("check", "--config", b.config_file).stdout.endswith("its launcher has failed.\n")
+    return b, vm, script
+
+
+def test_a_launcher_that_has_brought_no_vmm(rig, a):
+    b, *_ = with_a_failed_launch(rig, a, "exit 0", "1s")
+    assert "in time" in findings(b, "warning")["last launch"]
+
+
+def test_a_launcher_that_has_failed(rig, a):
+    b, vm, script = with_a_failed_launch(rig, a, "exit 3", "2min")
+    assert "status 3" in findings(b, "warning")["last launch"]
 
     script.write_text(f"touch {(launched := rig.directory / 'launched')}")
     wait_until(lambda: a.vms()[vm.name].state == "running", "the VM to be free")
