@@ -288,7 +288,8 @@ Finding check_novas_cores(const Config& config) {
   Result<Cores> taken = novas_cores();
   if (!taken) return {Finding::Level::kWarning, taken.error().message, std::string(kRemedy)};
   const std::vector<unsigned>& ours = config.threads.cpus;
-  std::erase_if(*taken, [&](unsigned core) { return !ours.empty() && !std::ranges::count(ours, core); });
+  std::erase_if(*taken,
+                [&](unsigned core) { return !ours.empty() && !std::ranges::count(ours, core); });
   if (taken->empty()) return {Finding::Level::kOk, "the agent keeps off those that are for VMs"};
   return {Finding::Level::kWarning,
           fmt::format("the agent may run on {}, which Nova dedicates to VMs", format_cores(*taken)),
