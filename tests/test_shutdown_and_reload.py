@@ -110,6 +110,18 @@ def test_a_shutdown_waits_for_qemus_own_postcopy_at_either_end(rig):
     assert move.process.wait() == 0 and beta.state("db1").startswith("running")
 
 
+def test_and_as_patiently_once_that_is_cut_since_it_can_be_resumed(rig):
+    alpha = moving_by_itself(rig).source
+    alpha.virsh("migrate-postcopy", "db1")
+    wait_until(lambda: "post-copy" in alpha.state("db1"), "postcopy", every=0.2)
+    alpha.virsh("domjobabort", "--postcopy", "db1")
+    wait_until(lambda: "post-copy failed" in alpha.state("db1"), "the cut", every=0.2)
+    shut_libvirts_host_down(rig, alpha)
+    log = rig.directory / "shutdown.log"
+    wait_until(lambda: "move of db1" in log.read_text(), "its look at the domain")
+    assert "is in POSTCOPY" in log.read_text()
+
+
 def test_a_shutdown_cancels_qemus_own_precopy_at_its_source(rig):
     move = moving_by_itself(rig)
     assert shut_libvirts_host_down(rig, move.source).wait() == 0

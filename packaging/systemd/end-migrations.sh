@@ -41,8 +41,8 @@ under_way_in_libvirt() {
     domain=$(basename "$file" .xml)
     uuid=$(sed -n 's|^ *<uuid>\([0-9a-f-]*\)</uuid>$|\1|p;T;q' "$file")
     case $(LC_ALL=C timeout 10 virsh -c qemu:///system domstate --reason "$uuid"),$job in
-      *"(post-copy)"*) echo "$uuid POSTCOPY $domain" ;;
-      *"(post-copy failed)"* | ,*) echo "$uuid TROUBLE $domain" ;;
+      *"(post-copy"*) echo "$uuid POSTCOPY $domain" ;; # One that has "failed" can be resumed.
+      ,*) echo "$uuid TROUBLE $domain" ;;
       *out) echo "$uuid PRECOPY $domain" ;;
     esac
   done
