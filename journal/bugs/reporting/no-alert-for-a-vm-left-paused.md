@@ -1,6 +1,6 @@
 # No alert fired for a VM that its move left paused
 
-**Partly fixed.** None fires for a VM that has arrived stopped unless its VMM is QEMU, since no other tells its agent when it starts.
+**Fixed.** Cost: for a VM that has arrived stopped in another VMM than QEMU, the alert lasts for an hour, whether or not it is started meanwhile.
 
 Found by an independent tester, under a real Prometheus: 2 of 2 runs.
 

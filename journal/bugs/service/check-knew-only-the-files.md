@@ -1,6 +1,6 @@
 # `check` said "ready" of a host whose agent could move nothing
 
-**Fixed.** Cost: one more call in the agent's API. `check` now fails between a change of the files and the restart or reload, and on a host with `sources = []`. The agent logs its calls at the VMMs' socket.
+**Partly fixed.** Cost: one more call in the agent's API. `check` now fails between a change of the files and the restart or reload, and on a host with `sources = []`. The agent logs its calls at the VMMs' socket.
 
 Found by an independent tester, whose case was lost. We then tried the ways that we could think of in which a host is unfit, and these got through:
 
@@ -19,4 +19,7 @@ Found by an independent tester, whose case was lost. We then tried the ways that
 **Not seen by it.** A firewall between the hosts, and a launcher that has yet to fail since the agent started: to try one would start a VMM.
 A launch that has brought no VMM is a warning until another does, and so is a libvirtd that is older than `qemu.conf`: `test_check_tells_of_a_libvirtd_that_was_not_restarted`.
 
-**Tests.** [test_check.py](../../../tests/test_check.py).
+That warning first hid what the file lacks, which an older test caught.
+It also warns if the agent may run on cores that Nova has dedicated since `adopt`: `test_check_tells_when_novas_cores_have_changed`.
+
+**Tests.** [test_check.py](../../../tests/test_check.py), of which `test_a_launcher_that_has_yet_to_fail` is expected to fail.

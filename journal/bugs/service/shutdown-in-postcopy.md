@@ -22,6 +22,7 @@ sshd stays up meanwhile, so that root has a way out, which we tried too. The scr
 | Wait for QEMU's own precopy to this host | The domain would arrive only to be shut down, where now it stays at its source |
 | Destroy such a domain at once | libvirt has no cancel at a destination, and that loses a domain whose postcopy has just begun |
 
-**What is left.** The last of those can still reach its postcopy while the host stops its other domains. A move of which nobody tells, or that libvirt calls `post-copy failed`, gets 25 minutes.
+**What is left.** The last of those can still reach its postcopy while the host stops its other domains. `test_qemus_own_precopy_gets_no_postcopy_on_a_host_whose_shutdown_has_gone_on` is expected to fail. A move of which nobody tells gets 25 minutes.
+At first so did one that libvirt calls `post-copy failed`, until a second reader saw that any cut is called so. Such a domain now holds the host up until it is resumed or destroyed.
 
 **Test.** [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py) has the timeouts, as far as the script goes, and two real libvirtds. The tests of a shutdown in [test_packaging.py](../../../tests/test_packaging.py) run the script on real agents. A claim of `./dev package --try` powers a host off under systemd.
