@@ -11,6 +11,7 @@ import pytest
 import test_fence_gaps
 import test_qemu_fence_stops
 from counting import Counting
+from fleets import happens
 from qemu.versions import QEMU
 from released import taken_from
 from rig import RigError, wait_until
@@ -193,6 +194,13 @@ def test_cont_does_not_wait_for_storage_that_the_vm_has_left(rig, a, image):
     for command in "stop", "cont":
         vm.monitor.execute(command)
     vm.await_counting()
+
+
+def test_a_boot_on_the_image_that_it_has_left_does_not_stop_the_guest(rig, a, b, image):
+    (vm := Counting(rig, a, QEMU, *drive(image))).await_counting()
+    pivot(vm, rig.directory / "new.qcow2")
+    Counting(rig, b, QEMU, *drive(image)).await_counting()
+    assert not happens(lambda: vm.status() == "paused", 3)
 
 
 def test_a_refusal_outlasts_a_pivot_until_the_mark_is_removed(rig, a, image):

@@ -15,7 +15,7 @@ from released import taken_from
 from rig import wait_until
 from shims import c_vmm
 from staging import SMALL
-from test_fence import end, moved, on_storage
+from test_fence import end, moved, on_storage, why_no_fence
 from test_fence_locks import boot_while_the_lock_is_gone, is_refused, lock_all
 from test_fence_waits import await_hang
 from test_qemu_fence import loaded
@@ -93,6 +93,7 @@ def test_but_a_full_mark_refuses_none_that_was_saved_without_it(rig, a, b):
     for _ in range(13):
         moved(vm, a, b), moved(vm, b, a)
     assert any((own / vm.name).read_bytes()[-24:]), "the mark is not full"
+    wait_until(lambda: "shares no mark" in why_no_fence(a, vm.name), "the VM to be called unfenced")
 
 
 @pytest.fixture
@@ -129,8 +130,8 @@ def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a,
         assert leaving.count() != before
 
 
-@pytest.mark.parametrize("meanwhile", ["nothing", "a boot"])
-def test_nor_does_it_bar_a_retry_there(rig, a, b, meanwhile):
+def retry_after_a_death_at_the_mark(rig, a, b, to, is_booted=False):
+    """Returns whether that completes."""
     options = "-drive", f"file={create(image := rig.directory / 'disk')},if=virtio"
     switch = on_storage(rig, image, b, "slow to flush")
     with loaded(rig, a, b, QEMU, options) as (leaving, arriving, move, relay):
@@ -142,12 +143,24 @@ def test_nor_does_it_bar_a_retry_there(rig, a, b, meanwhile):
         kill(arriving, b)
         switch.unlink()
         a.wait(move, lambda now: now.waiting_for.startswith("retry or abandon"))
-        if meanwhile == "a boot":
+        if is_booted:
             end(stopped(rig, rig.host("c"), QEMU, *options))
-        second = Counting(rig, b, QEMU, *options, incoming=True)
-        a.retry(move)
+        second = Counting(rig, to, QEMU, *options, incoming=True)
+        a.retry(move, None if to is b else to)
         now = a.wait(move, lambda now: now.outcome or "is stale" in second.log.read_text())
-        assert (now.outcome == "completed") == (meanwhile == "nothing")
+        return now.outcome == "completed"
+
+
+@pytest.mark.parametrize("is_booted", [False, True])
+def test_nor_does_it_bar_a_retry_there(rig, a, b, is_booted):
+    assert retry_after_a_death_at_the_mark(rig, a, b, b, is_booted) != is_booted
+
+
+@known_issue("only the host that was tried has the proof that the VM never ran there")
+def test_nor_one_on_another_host(rig, a, b):
+    completes = retry_after_a_death_at_the_mark(rig, a, b, rig.host("c"))
+    with the_known_issue():
+        assert completes
 
 
 @known_issue("a boot gets in while the storage has dropped the VM's lock")

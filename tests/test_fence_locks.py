@@ -10,12 +10,14 @@ import pytest
 import test_fence
 from counting import Counting
 from fleets import happens
+from known import known_issue, the_known_issue
 from rig import RigError, procfs, wait_until
 from shims import c_vmm
 from staging import SMALL, Staged
 from test_fence import assert_never_runs, boot, end, locked, on_storage, why_no_fence
 from test_fence_waits import await_hang
 from test_qemu_fence import move_on
+from test_qemu_fence_boots import create
 from test_stale_copies import load_all_unheard
 from wire import Stage
 
@@ -130,6 +132,19 @@ def test_if_it_dies_there_a_boot_needs_the_mark_removed(rig, a, b, monkeypatch):
         boot_one_that_locks_nothing(rig, c := rig.host("c"), monkeypatch)
     os.removexattr(rig.directory / "disk", test_fence.ATTRIBUTE)
     boot_one_that_locks_nothing(rig, c, monkeypatch)
+
+
+@known_issue("only the mark keeps a boot off while a VMM takes its lock on a whole image")
+def test_nor_does_one_get_in_there_if_the_mark_comes_back_old(rig, a, b, monkeypatch):
+    (image := rig.directory / "disk").touch()
+    with monkeypatch.context() as patch:
+        end(boot_one_that_locks_nothing(rig, c := rig.host("c"), patch))
+    old = os.getxattr(image, test_fence.ATTRIBUTE)
+    hold_in_its_resume(rig, a, b, monkeypatch, "0")
+    os.setxattr(image, test_fence.ATTRIBUTE, old)
+    refused = is_refused(lambda: boot_one_that_locks_nothing(rig, c, monkeypatch))
+    with the_known_issue():
+        assert refused
 
 
 def test_one_that_detaches_there_keeps_no_boot_away(rig, a, b, monkeypatch):
@@ -264,6 +279,16 @@ def test_qemu_stops_its_guest_if_a_boot_was_quicker(rig, a, b, qemu, monkeypatch
     wait_until(lambda: first.status() == "paused", "the first guest to be stopped")
     with pytest.raises(RigError, match="this copy is stale"):
         first.monitor.execute("cont")
+    second.await_counting()
+
+
+def test_so_it_does_if_its_own_locks_on_an_image_were_dropped(rig, a, b, qemu):
+    options = "-drive", f"file={create(image := rig.directory / 'disk')},if=virtio"
+    (first := Counting(rig, a, qemu, *options)).await_counting()
+    drop_lock(first, image)
+    (second := Counting(rig, b, qemu, *options)).await_counting()
+    wait_until(lambda: first.status() == "paused", "the first guest to be stopped")
+    assert is_refused(lambda: first.monitor.execute("cont"))
     second.await_counting()
 
 

@@ -5,8 +5,10 @@ import signal
 
 import pytest
 import test_libvirt_11
+from known import known_issue, the_known_issue
 from libvirt import Cloud, Move, VirshError
 from rig import RigError, wait_until
+from test_fence_locks import is_refused
 from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, moved
 from test_qemu_fence_stops import domain_with_a_directory
 
@@ -139,3 +141,16 @@ def test_a_snapshot_with_memory_can_be_restored_though_the_domain_has_run_on(rig
     vm.here.virsh("destroy", "db1")
     vm.there.virsh("restore", file)
     assert vm.there.virsh("domstate", "db1") == "running"
+
+
+@known_issue("the fence cannot tell that the disks were put back")
+def test_a_saved_domain_can_be_restored_again_on_its_disks_of_then(rig):
+    vm = Suspended(rig)
+    vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
+    backup = vm.domain.disk.read_bytes()
+    vm.here.virsh("restore", "--running", file)
+    vm.here.virsh("destroy", "db1")
+    vm.domain.disk.write_bytes(backup)
+    refused = is_refused(lambda: vm.here.virsh("restore", "--running", file))
+    with the_known_issue():
+        assert not refused

@@ -219,6 +219,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
     Result<> looked = look_at(place);
     return !looked && looked.error().kind == kPending ? Result<>() : looked;
   });
+  came_unnamed_ = std::ranges::none_of(places_, &Place::names_copy);
   unlock_unheld();
   return seen ? check_below_as_saved() : seen;
 }
@@ -447,8 +448,11 @@ Result<> Fence::renew() {
   Result<> is_fresh;
   const bool is_open_below = std::ranges::any_of(places_, &Place::is_left_unguarded);
   for (Place& place : places_) {
+    const bool is_suspected = std::exchange(place.is_suspected, false);
     if (is_open_below && place.file.kind() == Kind::kBackingImage) {
       std::ignore = look_below(place);
+    } else if (is_suspected && place.file.kind() == Kind::kImage) {
+      std::ignore = look_at(place);
     } else if (holds(place)) {
       place.file.doubt();
       if (Result<> noted = note_run_at(place); !noted) place.note(noted);
@@ -457,6 +461,25 @@ Result<> Fence::renew() {
   }
   sum_up_troubles();
   return is_fresh;
+}
+
+// Storage that hangs must not hold up a guest's stop, so it is read without the mutex.
+bool Fence::suspects_later_run() {
+  std::vector<std::pair<std::string, OwnEntry>> images;
+  {
+    ScopedLock lock(mutex_);
+    for (const Place& place : places_) {
+      if (state_ == State::kRunning && place.file.kind() == Kind::kImage && !holds(place))
+        images.emplace_back(place.file.path(), place.entry);
+    }
+  }
+  std::erase_if(images, [](auto& image) {
+    return !image.second.follow(MarkFile(Kind::kImage, image.first).peek());
+  });
+  if (images.empty()) return false;
+  ScopedLock lock(mutex_);
+  for (Place& place : places_) place.is_suspected = !holds(place);
+  return true;
 }
 
 bool Fence::holds_lock_on(Kind kind) {
@@ -681,8 +704,9 @@ void Fence::sum_up_troubles() {
   });
   bool directory_works = troubled != places_.begin() && places_[0].file.kind() == Kind::kOwnFile;
   why_none_.store(places_.empty() ? "it has no disk image, and there is no fence directory"
-                  : directory_works || troubled == places_.end() ? ""
-                                                                 : troubled->trouble);
+                  : !directory_works && troubled != places_.end() ? troubled->trouble
+                  : came_unnamed_ ? "its last host shares no mark with this one"
+                                  : "");
 }
 
 }  // namespace pageferry::fence

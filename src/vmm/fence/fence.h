@@ -114,6 +114,9 @@ class Fence {
   // takes such a lock again. It fails only if the VM has been started elsewhere meanwhile.
   static constexpr Duration kRenewalInterval = 2s;
   Result<> renew();
+  // The VMM's own locks cannot be renewed. This says whether an image that they should guard seems
+  // to show a later run. If so, name the disks anew, and the next renew() makes sure.
+  bool suspects_later_run();
   bool holds_lock_on(MarkFile::Kind kind);
 
  private:
@@ -129,6 +132,7 @@ class Fence {
     bool names_copy = false;
     bool owes_flush = false;
     bool is_lent = false;
+    bool is_suspected = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
     std::string trouble;
@@ -185,6 +189,7 @@ class Fence {
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
   std::set<uint64_t> met_pauses_ PF_GUARDED_BY(mutex_);
+  bool came_unnamed_ PF_GUARDED_BY(mutex_) = false;  // No mark had the state that was loaded.
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;

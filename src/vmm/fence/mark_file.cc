@@ -169,6 +169,12 @@ Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
   return found;
 }
 
+Mark MarkFile::peek() const {
+  std::array<std::byte, sizeof(Mark)> bytes;
+  const ssize_t got = ::getxattr(path_.c_str(), kAttribute, bytes.data(), bytes.size());
+  return got < 0 ? Mark() : Mark::parse(std::span(bytes).first(got));
+}
+
 Result<> MarkFile::lock(uint32_t vm, bool beside_a_reader) {
   if (file_) {
     if (keeps_lock(vm)) return {};

@@ -54,6 +54,9 @@ class MarkFile {
     bool is_writable = false;
   };
   Result<Look> look(uint32_t vm) const;
+  // An image's mark, which may be a little old, or an empty one. It neither opens nor locks the
+  // file.
+  Mark peek() const;
 
   // Opens it and takes the VM's lock, unless that is done. An NFS client then reads it afresh. The
   // error is kRefused only if another holds that lock. Where there are no locks, it goes without.

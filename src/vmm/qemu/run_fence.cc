@@ -248,8 +248,7 @@ void RunFence::pass() {
 
 // If no thread can be had, the next start tries again.
 void RunFence::keep_renewing() {
-  if (is_renewing_ || !(has_jobs_ || holds_lock_on(Kind::kOwnFile) || holds_lock_on(Kind::kImage)))
-    return;
+  if (is_renewing_ || !(has_jobs_ || has_disks_ || holds_lock_on(Kind::kOwnFile))) return;
   auto body = [this] {
     for (;;) {
       std::this_thread::sleep_for(kRenewalInterval);
@@ -264,7 +263,8 @@ void RunFence::renew_or_stop() {
     BigLock lock(qemu_);
     reserve_if(/*is_writing=*/false);
   }
-  if (holds_lock_on(Kind::kImage)) {  // One that has been unplugged must not stay open.
+  // One that has been unplugged must not stay open, nor stop the guest.
+  if (suspects_later_run() || holds_lock_on(Kind::kImage)) {
     find_disks();
     handle_plug();
   }
@@ -287,6 +287,7 @@ void RunFence::renew_or_stop() {
 
 void RunFence::use_disks(const Result<Files>& files) {
   if (!files) return say({"the fence keeps to the disks that it knows: ", files.error().message});
+  has_disks_ = !files->written.empty();
   has_tables_ = files->have_tables;
   is_fragile_ = files->are_fragile;
   set_fragile(files->are_fragile || files->have_jobs);

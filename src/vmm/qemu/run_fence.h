@@ -88,7 +88,7 @@ class RunFence final : public fence::Fence {
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
   // As last seen.
-  std::atomic<bool> has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
+  std::atomic<bool> has_disks_ = false, has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
 };
 
 }  // namespace pageferry::qemu
