@@ -7,9 +7,11 @@ import pytest
 import test_libvirt_11
 from known import known_issue, the_known_issue
 from libvirt import Cloud, Move, VirshError
+from libvirt.host import LibvirtHost
+from released import taken_from
 from rig import RigError, wait_until
 from test_fence_locks import is_refused
-from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, moved
+from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, moved
 from test_qemu_fence_stops import domain_with_a_directory
 
 pytestmark = pytest.mark.heavy
@@ -57,6 +59,22 @@ def test_without_one_it_resumes(request, rig, libvirt):
     vm.here.virsh("resume", "db1")
     vm.carry("tunnelled")  # It comes by a descriptor, as a restore does, while its source runs.
     assert vm.here.virsh("domstate", "db1") == "running"
+
+
+def test_so_it_does_after_moves_to_and_from_the_last_release(rig, programs):
+    cloud, addresses = Cloud(rig), {"alpha": "10.1.0.1", "beta": "10.1.0.2"}
+    for name, age in zip(addresses, ["today", "released"]):
+        with taken_from(rig, programs[age]):
+            cloud.members.append(LibvirtHost(cloud, name, addresses, None))
+            cloud.members[-1].start()
+    here, there = cloud.members
+    domain = booted(cloud, memory="small", vcpus=1)
+    here.virsh("suspend", "db1")
+    for flags in ["--parallel"], [], [], ["--parallel"]:
+        moved(domain, here, there, *flags)
+        here, there = there, here
+        wait_until(lambda: here.agent.vms() and not there.agent.vms(), "the domain to attach")
+    here.virsh("resume", "db1")
 
 
 @pytest.mark.parametrize("how", ["restore", "parallel"])

@@ -368,6 +368,14 @@ void Fence::note_stream(std::span<const std::byte> name) {
   unlock_unheld();
 }
 
+void Fence::renew_stream(std::span<const std::byte> name) {
+  auto has_it = [&](const Place& place) {
+    return place.last_seen.find(vm_, {.digest = digest_of(name)}) != nullptr;
+  };
+  if (ScopedLock lock(mutex_); std::ranges::none_of(places_, has_it)) return;
+  note_stream(name);
+}
+
 void Fence::forget_stream() {
   ScopedLock lock(mutex_);
   const uint64_t digest = std::exchange(stream_, 0);

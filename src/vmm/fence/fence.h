@@ -70,6 +70,8 @@ class Fence {
   // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
   void note_stream(std::span<const std::byte> name);
   void forget_stream();
+  // note_stream(), if a mark has that name. Call it once this copy has proved fresh.
+  void renew_stream(std::span<const std::byte> name);
   // Makes this copy stale if the stream is that it came by. It does nothing after expect().
   Result<> follow_stream(std::span<const std::byte> name);
   // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.

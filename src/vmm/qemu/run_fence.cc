@@ -188,7 +188,12 @@ void RunFence::find_disks() {
 Result<> RunFence::prepare_pause() {
   find_disks();
   PF_TRY(check_origin());
-  return begin_pause();
+  PF_TRY(begin_pause());
+  // An arrival outdates the last stream, though the guest may not have run. The next stream then
+  // has the same name, and the adapter of 17adea34 gives it no entry.
+  const int64_t name = link_.check() ? clock_() : 0;
+  renew_stream(std::as_bytes(std::span(&name, 1)));
+  return {};
 }
 
 Result<> RunFence::take_for_resume() {
