@@ -4,12 +4,14 @@ import os
 import signal
 
 import pytest
+import test_fence
 import test_libvirt_11
 from known import known_issue, the_known_issue
 from libvirt import Cloud, Move, VirshError
 from libvirt.host import LibvirtHost
 from released import taken_from
 from rig import RigError, wait_until
+from staging import SMALL
 from test_fence_locks import is_refused
 from test_libvirt import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, moved
 from test_qemu_fence_stops import domain_with_a_directory
@@ -172,3 +174,17 @@ def test_a_saved_domain_can_be_restored_again_on_its_disks_of_then(rig):
     refused = is_refused(lambda: vm.here.virsh("restore", "--running", file))
     with the_known_issue():
         assert not refused
+
+
+@known_issue("a saved state that the mark no longer names does not say how old it is")
+def test_a_saved_domain_is_stale_after_more_moves_than_the_mark_holds(rig, a, b, monkeypatch):
+    vm = Suspended(rig)
+    vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(vm.domain.disk))
+    last = (afresh := rig.vm(SMALL, name="db1")).boot(a)
+    for _ in range(33):
+        last, a, b = test_fence.moved(afresh, a, b), b, a
+    test_fence.end(last)
+    refused = is_refused(lambda: vm.here.virsh("restore", "--running", file))
+    with the_known_issue():
+        assert refused

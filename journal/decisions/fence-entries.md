@@ -28,4 +28,3 @@ The format is frozen, but every digest of a state is odd, and 17adea34 only comp
 | gap | the cure, and why not |
 | --- | --- |
 | A managed VMM other than QEMU is not refused a boot | It attaches with its guest running, so it could only be paused for the other's lock. After a migration by its own means that lock is the source's, and the true VM would be paused |
-| Nothing checks that the storage is shared | A destination that lacks its source's entry could say so. So would each block migration, and it would tell nothing of a third host |

@@ -110,13 +110,25 @@ inline save() {
   states++
 }
 
+/* Mark::shows_save_since, with clocks that agree. */
+#ifdef BUG_FORGOTTEN_STATE_RUNS
+#define knows_age false
+#else
+#define knows_age true
+#endif
+
 #define load(state) \
   d_step { \
     step == dead && state < states -> \
     step = stopped; digest = state + 1; \
     is_outdated[_pid] = is_outdated[VMMS + state]; is_given_up[_pid] = is_given_up[VMMS + state]; \
     follow(); \
-    is_boot = number == 0 && was_crowded_out \
+    is_boot = number == 0 && was_crowded_out; \
+    if \
+    :: is_boot && !is_failing && state + 1 < states -> is_boot = false; is_stale = knows_age; \
+       is_pushed_out = true \
+    :: else \
+    fi \
   }
 
 mtype = { dead, stopped, taken, noted, lending, running, pausing, unfenced };

@@ -7,7 +7,7 @@ Found by reading, and then shown. A copy was kept for `retry`. The VM was booted
 **Cause.** The mark has 32 entries. A VMM that has seen its entry can tell that it was pushed out, but one that loads the state only later cannot.
 
 **Fix.** A full mark also keeps the time of the VM's latest save. A destination knows how long ago its move began, from the source's heartbeats. If the mark does not name its state, but has seen a save since then, the VM has gone on without this copy.
-Only this corner rests on clocks. One that is behind by as long as those 30 moves took admits the copy, as before. One that is ahead by more than the time between two moves can refuse a state that was saved without the fence.
+Only this corner rests on clocks. One that is behind by as long as those 30 moves took admits the copy, as before. One that is ahead by more than the time between two moves can refuse a state that was saved without the fence, until the time has caught up.
 
 | not chosen | why |
 | --- | --- |
@@ -18,4 +18,4 @@ Only this corner rests on clocks. One that is behind by as long as those 30 move
 
 **What is left.** A file from `virsh save` does not say when it was written, so it runs after about 30 later moves. So does a state at a destination with the last release's agent.
 
-**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py).
+**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py). The last of [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py) is expected to fail.

@@ -1,6 +1,6 @@
 # QEMU's own stream makes a stale copy fresh
 
-**Partly fixed.** Cost: a stale copy can no longer be saved or migrated, and QEMU's own migration reads and writes the mark in its downtime. A saved state runs only once, unless the mark is removed.
+**Partly fixed.** Cost: a stale copy can no longer be saved or migrated, and QEMU's own migration reads and writes the mark in its downtime. A saved state [runs only once](restore-on-old-disks-is-refused.md), unless the mark is removed.
 
 Found by an independent tester. `virsh resume` said "this copy is stale". After `save` and `restore`, or `migrate --parallel`, it succeeded.
 
@@ -22,6 +22,8 @@ These had been rejected, by reading QEMU 7.2 and 10:
 **Three more,** found by two independent testers. Only a `cont` or `migrate` looked the stream up. So a move by pageferry made a stale restored domain fresh, and a write by a sound one outdated its own stream before it had looked. The pause and that write now look first.
 And a suspended domain never ran on, so its snapshot passed for a save. A snapshot of its disks now withdraws the digest too.
 
+**And one between releases.** A suspended domain's streams all have one name. An arrival by pageferry made its entry stale, 17adea34 gave the next stream none, and the only copy was refused. A pause that has proved fresh now adds that name again.
+
 **What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry.
 
-**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the four after it.
+**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the four after it. For the last, `test_so_it_does_after_moves_to_and_from_the_last_release`.
