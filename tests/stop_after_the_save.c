@@ -2,5 +2,5 @@
 #include <signal.h>
 
 void pageferry_state_keep(void* state, int keeps) {
-  if (keeps) raise(SIGSTOP);
+  if (keeps == 1) raise(SIGSTOP);
 }
