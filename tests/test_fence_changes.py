@@ -142,6 +142,18 @@ def test_without_one_a_vm_moves_back_and_forth_after_its_snapshots(rig, a, b, im
         wait_until(lambda: "pageferry" not in vm.human("commit none"), "the monitor to be free")
 
 
+def test_nor_does_a_clock_that_was_ahead_make_the_mark_of_a_base_refuse(rig, a, b, image):
+    (step := rig.directory / "clock").symlink_to("3600")
+    b.wrapper = preloading(rig, "step_wall_clock.c", STEPPED_CLOCK=step)
+    vm = Counting(rig, a, QEMU, *drive(image))
+    for _ in range(16):  # That fills the mark.
+        vm.await_counting()
+        vm, a, b = move_on(rig, a, b, QEMU, drive(image)), b, a
+    wait_until(lambda: "pageferry" not in vm.human("commit none"), "the monitor to be free")
+    snapshot(vm, top := rig.directory / "top")
+    move_on(rig, a, rig.host("c"), QEMU, drive(top)).await_counting()
+
+
 def test_snapshots_and_commits_need_no_word(rig, a, b, image):
     vm = stopped(rig, a, QEMU, *drive(image))
     for name, command in ("first", "cont"), ("second", "stop"):

@@ -7,7 +7,7 @@ Found by reading, and then shown. A copy was kept for `retry`. The VM was booted
 **Cause.** The mark has 32 entries. A VMM that has seen its entry can tell that it was pushed out, but one that loads the state only later cannot.
 
 **Fix.** A full mark also keeps the time of the VM's latest save. A destination knows how long ago its move began, from the source's heartbeats. If the mark does not name its state, but has seen a save since then, the VM has gone on without this copy.
-Only this corner rests on clocks. One that is behind by as long as those 30 moves took admits the copy, as before. One that is ahead by more than the time between two moves can refuse a state that was saved without the fence, until the time has caught up.
+At first backing images were held to this too, though they never name a state, and a tester had a move refused by a clock that was ahead. Only this corner rests on clocks. One that is behind by as long as those 30 moves took admits the copy, as before. One that is ahead by more than the time between two moves can refuse a state that was saved without the fence, until the time has caught up.
 
 | not chosen | why |
 | --- | --- |

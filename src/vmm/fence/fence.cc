@@ -601,7 +601,9 @@ Result<> Fence::lock(Place& place) const {
 
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
-  place.entry.set_move(move_.load());
+  Move move = move_.load();
+  if (place.file.kind() == Kind::kBackingImage) move.began_unix_ms = 0;  // It names no state.
+  place.entry.set_move(move);
   const bool was_removed = mark.latest(vm_) == nullptr && !mark.is_full();
   if (place.entry.follow(mark) ||
       (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {

@@ -2,18 +2,27 @@
 
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 namespace pageferry::qemu {
 namespace {
 
-// It ends at the quote that has opened it, or else at a comma that is not doubled.
-std::string value_after(char opener, std::string_view text) {
-  const bool is_quoted = opener == '"' || opener == '\'';
+// Up to that quote, and with JSON's escapes if it is JSON.
+std::string quoted_value(char quote, std::string_view text) {
+  size_t end = 0;
+  while (end < text.size() && text[end] != quote) end += text[end] == '\\' ? 2 : 1;
+  const std::string value(text.substr(0, end));
+  const auto parsed = nlohmann::json::parse('"' + value + '"', nullptr, false);
+  return parsed.is_string() ? parsed.get<std::string>() : value;
+}
+
+// Up to a comma that is not doubled.
+std::string plain_value(std::string_view text) {
   std::string value;
   for (; !text.empty(); text.remove_prefix(1)) {
-    if (text.size() > 1 && text.starts_with(is_quoted ? "\\" : ",,")) {
+    if (text.starts_with(",,")) {
       text.remove_prefix(1);
-    } else if (text.front() == (is_quoted ? opener : ',')) {
+    } else if (text.front() == ',') {
       break;
     }
     value += text.front();
@@ -23,8 +32,11 @@ std::string value_after(char opener, std::string_view text) {
 
 void add_values(std::string_view text, std::vector<std::string>& values) {
   values.emplace_back(text);
-  for (size_t at = 0; (at = text.find_first_of("=:\"'", at)) != std::string_view::npos; ++at)
-    values.push_back(value_after(text[at], text.substr(at + 1)));
+  for (size_t at = 0; at < text.size(); ++at) {
+    const std::string_view rest = text.substr(at + 1);
+    if (text[at] == '=' || text[at] == ':') values.push_back(plain_value(rest));
+    if (text[at] == '"' || text[at] == '\'') values.push_back(quoted_value(text[at], rest));
+  }
 }
 
 }  // namespace
