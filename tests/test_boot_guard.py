@@ -8,6 +8,7 @@ from threading import Event
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word
 from fake_vmm import FakeVmm
+from released import taken_from
 from rig import wait_until
 from staging import Staged, restart
 from support import assert_healthy, assert_runs_on
@@ -91,6 +92,18 @@ def test_a_supervisors_restart_does_not_cost_a_paused_vm_its_memory(rig, a, b, h
         if host == "has no agent":
             restart(a)
         assert not without_the_library(move).attach(a)
+        assert_arrives(move)
+
+
+@pytest.mark.parametrize("host", ["runs", "shuts down"])
+def test_nor_does_one_with_the_released_library(rig, a, b, host, programs):
+    with Staged(rig, a, b) as move:
+        kill(move.reach("loaded").leaving, a)
+        if host == "shuts down":
+            boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+            Path(f"{a.vmm_socket}.shutdown").symlink_to(boot_id)
+        with taken_from(rig, programs["released"]):
+            assert_no_boot(rig, move, a, "is shutting down|would run twice")
         assert_arrives(move)
 
 

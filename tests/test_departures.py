@@ -343,6 +343,16 @@ def test_nor_after_a_reboot_with_an_empty_disk(rig, a, b):
     assert_is_no_second_copy(rig, trip, a)
 
 
+@known_issue("a namesake's departure takes the place of the VM's record")
+def test_nor_after_a_namesake_has_left(rig, a, b):
+    trip = Trip(rig, a, b)
+    (namesake := rig.vm(SMALL, name=trip.vm.name)).boot(c := rig.host("c"))
+    moved(namesake, c, a)
+    end(moved(namesake, a, c))
+    await_no_notice(a)
+    assert_is_no_second_copy(rig, trip, a)
+
+
 def test_nor_once_a_namesake_has_come_and_gone(rig, a, b):
     trip = Trip(rig, a, b)
     (namesake := rig.vm(SMALL, name=trip.vm.name)).boot(c := rig.host("c"))

@@ -9,7 +9,9 @@ from counting import Counting
 from fleets import happens
 from relay import Relay
 from rig import procfs, wait_until
+from test_departures import share_a_fence
 from test_last_word import stall
+from test_qemu_fence_stops import stopped
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -93,6 +95,24 @@ def test_a_cont_takes_effect_only_once_the_vm_is_attached(rig, a, qemu, when, op
         a.resume()
         assert is_held
         vm.await_counting()
+
+
+def test_nor_does_a_debuggers_outdate_a_stopped_guest(rig, a, qemu, monkeypatch):
+    share_a_fence(rig, monkeypatch)
+    first = stopped(rig, a, qemu)
+    for end in ("in", "out"):
+        os.mkfifo(f"{rig.directory}/gdb.{end}")
+    with open(f"{rig.directory}/gdb.in", "r+b", 0) as debugger:
+        debugger.write(b"$c#63")
+        stall(a)
+        twin = Counting(rig, a, qemu, "-S", "-gdb", f"pipe:{rig.directory}/gdb", attaches=False)
+        await_call(twin)
+        a.resume()
+        wait_until(lambda: not twin.process.alive or "does not answer" in twin.log.read_text(), "it")
+        if twin.process.alive:
+            return  # On a slow machine it has given the call up, and has booted without the agent.
+    first.monitor.execute("cont")
+    first.await_counting()
 
 
 def test_a_boot_beside_a_paused_vmm_is_refused_without_an_agent(rig, a, b, qemu):

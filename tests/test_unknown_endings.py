@@ -200,3 +200,15 @@ def test_an_ending_outlasts_a_bad_disk_and_a_reboot(rig, a, b):
         outcome = b.status(move.id).outcome
         with the_known_issue():
             assert outcome == "completed"
+
+
+@known_issue("without a fence, an operator's false word is believed")
+def test_no_false_word_runs_a_vm_twice(rig, a, b):
+    with Staged(rig, a, b) as move:
+        reach_with_all_memory(move, "loaded")
+        move.cut_off()
+        a.cancel(move.id)
+        move.leaving.wait("resumed")
+        assert_taken_over(move)
+        with the_known_issue():
+            assert not move.arriving.events("resumed")

@@ -9,8 +9,9 @@ from counting import Counting
 from libvirt import Cloud
 from qemu.versions import QEMU
 from released import install
-from staging import Staged
+from staging import SMALL, Staged
 from test_explain import explain
+from test_fence import moved
 from test_last_word import stall
 from test_libvirt import booted
 from test_libvirt_handover import both_copies_paused
@@ -80,6 +81,15 @@ def test_and_one_at_the_source_after_a_cancel(rig, a, b, slow):
         assert_is_whole(move.assert_stays("cancelled"))
         there = b.wait(move.id)
         assert there.blackout_is_unknown and not there.blackout_ms
+
+
+def test_both_hosts_give_one_figure(rig, a, b):
+    """The destination's was too short in a third of such moves, and the source's was not."""
+    (vm := rig.vm(SMALL)).boot(a)
+    for source, destination in [(a, b), (b, a)] * 10:
+        moved(vm, source, destination)
+        figures = [host.wait(vm.name).blackout_ms for host in (a, b)]
+        assert figures[0] == pytest.approx(figures[1], abs=0.001)
 
 
 def test_a_domain_that_libvirt_has_yet_to_start_again_gets_no_short_figure(rig):
