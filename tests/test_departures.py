@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word
+from counting import Counting
 from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from relay import Relay, nothing
@@ -17,8 +18,10 @@ from staging import SMALL, Staged, restart
 from support import assert_runs_on, spec
 from test_boot_guard import await_no_notice
 from test_fence import end, moved, why_no_fence
+from test_fence_changes import drive, snapshot
 from test_last_word import stall
 from test_qemu_fence import move_on
+from test_qemu_fence_boots import create
 from test_qemu_fence_stops import stopped
 from wire import Stage
 
@@ -447,6 +450,24 @@ def test_no_boot_after_a_round_trip_and_a_cold_boot(rig, a, b, at):
     assert_no_boot(rig, trip, a if at == "a" else c, "has moved to first and runs there")
     first.kill(), end(again)
     assert_runs_on(boot(rig, trip, b))
+
+
+def test_nor_after_a_restart_of_the_agent_whose_lead_has_been_turned(rig, a, b):
+    end((trip := Trip(rig, a, b, c := rig.host("c"), a)).vmm)
+    wait_until(lambda: not a.vms(), "its exit")
+    boot(rig, trip, c)
+    a.stop(), a.start()
+    assert_no_boot(rig, trip, a, "has moved to c and runs there")
+
+
+def test_a_failover_on_an_image_that_is_younger_than_the_departure(rig, a, b):
+    Counting(rig, a, QEMU, *drive(image := create(rig.directory / "base"))).await_counting()
+    (vm := move_on(rig, a, b, QEMU, drive(image))).await_counting()
+    await_no_notice(a)
+    snapshot(vm, top := rig.directory / "top")
+    (vm := move_on(rig, b, c := rig.host("c"), QEMU, drive(top))).await_counting()
+    c.kill(), end(vm)
+    Counting(rig, a, QEMU, *drive(top)).await_counting()
 
 
 def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):

@@ -43,11 +43,10 @@ Boots::Boots(Host& host, Roster& roster) : host_(host), roster_(roster) {
       const std::optional<v1::Migration> its = host.history->find(left->move);
       const bool is_older = its ? began_before(*its, last)
                                 : left->is_of_last_release() && (is_open || has_brought_it(last));
-      if (is_older && has_brought_it(last)) {
+      // A lead has nothing to learn from an arrival, and may since have been turned to its source.
+      if (is_older && has_brought_it(last) && !left->is_lead())
         std::ignore = host.departures.note_arrival(vm, last.id(), last.peer());
-      } else if (is_older) {
-        host.departures.forget_move(vm, left->move);
-      }
+      if (is_older && !has_brought_it(last)) host.departures.forget_move(vm, left->move);
     }
     if (!is_open) continue;
     // This is the link that it would have made. It gives way if the move is picked up.

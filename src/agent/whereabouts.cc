@@ -31,9 +31,8 @@ constexpr std::string_view kAsker = "=asker=";
 constexpr std::string_view kCircle = "=circle=";
 
 wire::Reject referral_to(const Departure& next) {
-  const bool is_lead = next.refuses == Departure::Refuses::kIfItRuns && !next.is_of_last_release();
   std::string text =
-      fmt::format("{} {} #{} {}", is_lead ? kLead : kReferral, next.address, next.move, next.peer);
+      fmt::format("{} {} #{} {}", next.is_lead() ? kLead : kReferral, next.address, next.move, next.peer);
   return {true, std::string_view(text)};
 }
 

@@ -34,6 +34,7 @@ struct Departure {
   bool needs_denial() const { return refuses >= Refuses::kUnlessDenied; }
   // Unless the VM has come back since, such a link may tell of its latest move.
   bool is_of_last_release() const { return refuses == Refuses::kIfItRuns && move.empty(); }
+  bool is_lead() const { return refuses == Refuses::kIfItRuns && !move.empty(); }
   bool operator==(const Departure&) const = default;
 
   std::string text() const;

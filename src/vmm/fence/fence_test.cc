@@ -345,7 +345,21 @@ TEST_P(FenceTest, ABootKnowsWhetherTheMarkHasSeenTheLastRun) {
   EXPECT_TRUE(has_missed_it());
   ASSERT_TRUE(load("next")->start());
   EXPECT_FALSE(has_missed_it());
-  EXPECT_TRUE(has_missed_it(kAnotherId));
+  EXPECT_EQ(has_missed_it(kAnotherId), !uses_image());  // An image may be younger than that move.
+}
+
+TEST_P(FenceTest, AFullMarkStillShowsThatTheVmHasArrivedStopped) {
+  Vmm source = boot();
+  fill_mark(source);
+  source->set_move({kOneId});
+  pause(source, "state");
+  Vmm stopped = load("state");
+  ASSERT_TRUE(stopped->take());
+  stopped->handle_resumed();
+  stopped->let_go();
+  Vmm fresh = vmm();
+  ASSERT_TRUE(fresh->take() && fresh->handle_opening());
+  EXPECT_FALSE(fresh->has_missed_last_run(kOneId));
 }
 
 TEST_P(FenceTest, ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader) {

@@ -145,10 +145,11 @@ bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
 }
 
 // The library of 17adea34 names no moves.
-bool Mark::shows_last_run(uint32_t vm, uint64_t move) const {
-  return find_pause(vm) == nullptr && std::ranges::any_of(entries_, [&](const Entry& one) {
-           return one.vm == vm && is_saved(one) && (one.is_of(move) || serial_of(one) == 0);
-         });
+bool Mark::shows_last_run(uint32_t vm, std::optional<uint64_t> move) const {
+  auto is_witness = [&](const Entry& one) {
+    return one.vm == vm && (!move || (is_saved(one) && (one.is_of(*move) || serial_of(one) == 0)));
+  };
+  return find_pause(vm) == nullptr && std::ranges::any_of(only_copies().entries_, is_witness);
 }
 
 bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {
@@ -189,7 +190,7 @@ uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) c
 // A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
 size_t Mark::least_needed() const {
   auto needlessness = [&](const Entry& one) {
-    const bool is_past = one.is_stale != 0 && !tells_time(one);
+    const bool is_past = one.is_stale != 0 && !tells_time(one) && &one != find(one.vm, {.digest = Copy::kStopped});
     return std::tuple(one.vm == 0, is_past && !is_saved(one) && serial_of(one) != 0,
                       std::ranges::count(entries_, one.vm, &Entry::vm), is_past, &one);
   };
