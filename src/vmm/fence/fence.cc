@@ -162,11 +162,14 @@ void Fence::probe() {
   sum_up_troubles();
 }
 
+// An unmounted directory may have an old mark below it. An image may be younger than the move.
 bool Fence::has_missed_last_run(uint64_t move) {
   ScopedLock lock(mutex_);
   return std::ranges::none_of(places_, [&](const Place& place) {
-    return place.last_seen.shows_last_run(vm_, move) && place.trouble.empty() &&
-           place.file.kind() != Kind::kBackingImage;
+    const Kind kind = place.file.kind();
+    const auto to_name = kind == Kind::kOwnFile ? std::optional(move) : std::nullopt;
+    return kind != Kind::kBackingImage && place.trouble.empty() &&
+           place.last_seen.shows_last_run(vm_, to_name);
   });
 }
 

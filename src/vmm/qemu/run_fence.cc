@@ -239,6 +239,7 @@ void RunFence::follow_disks() {
 // QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
 // race.
 void RunFence::pass() {
+  if (gate_.puts_off_start()) return;  // The gate stops it again.
   gate_.await("start");
   has_run_ = true;
   has_jobs_ = false;  // The lock stands for them.
