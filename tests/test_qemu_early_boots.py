@@ -108,7 +108,9 @@ def test_nor_does_a_debuggers_outdate_a_stopped_guest(rig, a, qemu, monkeypatch)
         twin = Counting(rig, a, qemu, "-S", "-gdb", f"pipe:{rig.directory}/gdb", attaches=False)
         await_call(twin)
         a.resume()
-        wait_until(lambda: not twin.process.alive or "does not answer" in twin.log.read_text(), "it")
+        wait_until(
+            lambda: not twin.process.alive or "does not answer" in twin.log.read_text(), "it"
+        )
         if twin.process.alive:
             return  # On a slow machine it has given the call up, and has booted without the agent.
     first.monitor.execute("cont")

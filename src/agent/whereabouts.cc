@@ -31,8 +31,8 @@ constexpr std::string_view kAsker = "=asker=";
 constexpr std::string_view kCircle = "=circle=";
 
 wire::Reject referral_to(const Departure& next) {
-  std::string text =
-      fmt::format("{} {} #{} {}", next.is_lead() ? kLead : kReferral, next.address, next.move, next.peer);
+  std::string text = fmt::format("{} {} #{} {}", next.is_lead() ? kLead : kReferral, next.address,
+                                 next.move, next.peer);
   return {true, std::string_view(text)};
 }
 

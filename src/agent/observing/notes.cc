@@ -62,8 +62,8 @@ void Notes::read(Heard Notes::* which) {
   if (since > 0s) peers_edge_ = std::min(peers_edge_, heard.at - since);
   // An agent that has just restarted has yet to see a quick one.
   if (round_trip > 0s) round_trip_ = std::min(round_trip, round_trip_.value_or(round_trip));
-  if (facts.blackout_ns() > 0)
-    peers_blackout_ = Duration(std::min(facts.blackout_ns(), kLongestNs));
+  // It only grows, and these notes may be older than some that have been read.
+  peers_blackout_ = std::max(peers_blackout_, Duration(std::min(facts.blackout_ns(), kLongestNs)));
 }
 
 Duration Notes::peers_blackout() const {

@@ -45,7 +45,7 @@ class Notes {
   // host's clock, if a source's notes take half a round trip. It goes by all notes that were the
   // latest at some call, and by the first of the handover.
   Instant peers_edge();
-  // The destination's figure in the last of those notes that had one, or else 0.
+  // The destination's largest figure in those notes, or else 0.
   Duration peers_blackout() const;
   // Of the protocol, as the peer's latest Status says. 0 until one has come.
   uint16_t peer_version() const { return peer_version_; }

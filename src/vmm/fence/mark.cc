@@ -190,7 +190,8 @@ uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) c
 // A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
 size_t Mark::least_needed() const {
   auto needlessness = [&](const Entry& one) {
-    const bool is_past = one.is_stale != 0 && !tells_time(one) && &one != find(one.vm, {.digest = Copy::kStopped});
+    const bool is_past =
+        one.is_stale != 0 && !tells_time(one) && &one != find(one.vm, {.digest = Copy::kStopped});
     return std::tuple(one.vm == 0, is_past && !is_saved(one) && serial_of(one) != 0,
                       std::ranges::count(entries_, one.vm, &Entry::vm), is_past, &one);
   };
