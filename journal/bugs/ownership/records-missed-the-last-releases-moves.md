@@ -1,6 +1,6 @@
 # The records of departures missed what the last release had done
 
-**Fixed.** Cost: a starting agent reads one link for each VM in its history. A VM that the last release has sent away is refused only if a host says that it runs, as that release did.
+**Partly fixed.** Cost: a starting agent reads one link for each VM in its history. A VM that the last release has sent away is refused only if a host says that it runs, as that release did.
 
 Found by an independent tester of mixed releases. Either release alone was right in each case.
 
@@ -16,6 +16,8 @@ The last also changes a stalled agent's verdict on such a boot. It used to give 
 
 **Not chosen.** Records for all departures in an old history. It has no addresses for moves that have ended, and VMs that have since been booted here would have needed another host's word. To refuse only the first call of each VMM: a VMM that runs would have waited for a search after each restart of the agent.
 
-**What is left.** An agent that cannot see a VMM's threads takes it to have begun.
+**A bug in the fix,** which its tester found. Each start replayed the latest arrival, and so removed a lead that a circle had since turned to that arrival's source. The VM could then boot twice. I had seen that case, and taken it for harmless. A lead is now left alone.
 
-**Tests.** `test_nor_a_move_that_the_last_release_has_left_open` and the four after it in [test_departures.py](../../../tests/test_departures.py).
+**What is left.** The old library tells of no fence as it boots. So it is not refused for a silent host if the old agent began the move and the VMM died in it, though the VM has no fence. That release did the same. An agent that cannot see a VMM's threads takes it to have begun.
+
+**Tests.** `test_nor_a_move_that_the_last_release_has_left_open` and the four after it, and `test_nor_after_a_restart_of_the_agent_whose_lead_has_been_turned`, in [test_departures.py](../../../tests/test_departures.py).

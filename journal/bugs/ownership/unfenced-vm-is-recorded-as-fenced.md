@@ -1,6 +1,6 @@
 # A boot is left to a fence that cannot refuse it
 
-**Partly fixed.** Cost: a boot needs an operator's word while a host on the VM's way is silent, if the mark does not name the record's move. That is so if the source died before the pause, and after about 30 later moves.
+**Partly fixed.** Cost: a boot needs an operator's word while a host on the VM's way is silent, if the VM is fenced only by a directory, whose mark does not name the record's move. That is so if the source died before the pause, and after about 30 later moves.
 
 Found by two independent testers of [the record of a departure](../../decisions/one-record-of-a-departure.md). The fence's directory was unmounted before a move, or the destination had none, or the source booted the VM before it had mounted it. That boot got in while either agent was down, and both copies ran.
 
@@ -11,6 +11,8 @@ Found by two independent testers of [the record of a departure](../../decisions/
 **The second.** The mark has the answer: a saved state is fresh there until a run is noted. So a boot that finds a fresh saved state, or no mark, knows that its fence has missed the last run. It tells the agent, and the record becomes that of a VM without a fence. This also covers storage that only seems shared.
 
 **The third,** for two finds of that fix's tester. Any old mark with a run in it passed, as one below the mount point. It now has to have a saved state of the record's own move, or one of the last release's library, which names none. And a VM that was moved while stopped leaves its saved state fresh, so its failover needed an operator's word. A QEMU that gets the VM and does not start it now adds an entry that says so, and makes nothing stale.
+
+**Two bugs in that,** which its tester found. An image that a snapshot or a mirror has made since names no earlier move, so a sound failover was refused. Only the directory's mark has to name it now, and an old copy of an image below a mount point passes as before. And a full mark dropped the entry of a stopped arrival first, and now keeps the latest.
 
 **A wrong guess.** That the destination had to tell the source, for which the wire has no field.
 
