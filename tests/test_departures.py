@@ -304,6 +304,21 @@ def test_a_failover_to_a_source_that_was_upgraded_in_postcopy(
         assert_runs_on(boot(rig, move, a))
 
 
+@known_issue("the released library does not say that it has no fence")
+def test_nor_is_the_released_library_let_in_there_for_silence(rig, programs):
+    with taken_from(rig, programs["released"]):
+        move = Staged(rig, a := rig.host("a"), b := rig.host("b"))
+    with move:
+        end(move.reach("postcopy").leaving)
+        replace(a, programs["today"])
+        move.go_on()
+        assert a.wait(move.id).outcome == "completed"
+        await_no_notice(a)
+        b.kill()
+        with taken_from(rig, programs["released"]):
+            assert_is_no_second_copy(rig, move, a)
+
+
 def test_the_released_library_is_not_taken_to_have_booted_for_its_early_lock(rig, a, b, programs):
     with Staged(rig, a, b) as move:
         move.reach("postcopy")
@@ -491,6 +506,19 @@ def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     moved(trip.vm, a, b)
     await_no_notice(a)
     monkeypatch.setenv("PAGEFERRY_FENCE", str(below))
+    a.kill()
+    assert_is_no_second_copy(rig, trip, a)
+
+
+@known_issue("an old copy of an image passes for one that has seen the last run")
+def test_nor_on_an_old_copy_of_its_image(rig, monkeypatch):
+    (image := rig.directory / "disk").touch()
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(image))
+    trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
+    shutil.copy2(image, old := rig.directory / "old")
+    moved(trip.vm, a, b)
+    await_no_notice(a)
+    monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(old))
     a.kill()
     assert_is_no_second_copy(rig, trip, a)
 
