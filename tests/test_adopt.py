@@ -320,7 +320,7 @@ def start_libvirtd(rig, host):
     return daemon
 
 
-@pytest.mark.parametrize("adopt", ["lives", "is killed"])
+@pytest.mark.parametrize("adopt", ["lives", "is killed", "is held up"])
 def test_no_migration_begins_between_the_look_for_one_and_the_restart(rig, host, adopt):
     daemon, move = start_libvirtd(rig, host), host.root / "run/libvirt/qemu/db1.xml"
     slow = '[ "$2" != libvirtd ] || { touch /run/asked; until [ -e /run/go ]; do sleep .1; done; }'
@@ -334,6 +334,8 @@ def test_no_migration_begins_between_the_look_for_one_and_the_restart(rig, host,
         assert not move.exists()
         if adopt == "is killed":
             adopting.kill()
+        if adopt == "is held up":
+            wait_until(move.exists, "libvirtd to go on, for a unit that needs it to stop")
     finally:
         host.write("/run/go", "")
     wait_until(move.exists, "a libvirtd that was not restarted to go on")

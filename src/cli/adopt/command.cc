@@ -58,13 +58,15 @@ std::vector<fs::path> files_of_domains(const Options& options, std::string_view 
 }
 
 // libvirtd gives its moves up when it restarts. So that none begins after the look for them, it
-// stands still until systemd ends it. A shell lets it go on otherwise, also if we are killed.
+// stands still until systemd ends it. A shell lets it go on otherwise, also if we are killed,
+// or after 10 s: a unit that systemd stops first may need it.
 Result<> restart_libvirtd(const Options& options) {
   std::unique_ptr<FILE, int (*)(FILE*)> waker(nullptr, ::pclose);
   for (const fs::path& file : files_of_domains(options, ".pid")) {
     pid_t daemon = file.stem() == "driver" ? PF_TRY(writer_of(file)) : 0;
     if (daemon == 0) continue;
-    std::string wake = fmt::format("exec setsid -w sh -c 'read _; kill -CONT {}' 2>&-", daemon);
+    std::string wake =
+        fmt::format("exec setsid -w sh -c 'timeout 10 cat; kill -CONT {}' 2>&-", daemon);
     waker.reset(::popen(wake.c_str(), "we"));
     if (!waker || ::kill(daemon, SIGSTOP) != 0) return fail_errno("pausing process {}", daemon);
   }
