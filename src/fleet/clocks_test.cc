@@ -72,6 +72,29 @@ TEST_F(Clocks, ADeadlineStaysWhereItWasUnderAPlannerThatIsAhead) {
   EXPECT_TRUE(cell_->status("a").value().overdue());
 }
 
+TEST_F(Clocks, WhatAnEarlierRolloutHasNotedOfThemCountsForNoneOfTheLastReleases) {
+  for (const char* host : {"a", "b", "c"}) add_host(host, 0);
+  elect();
+  start_plain_rollout();
+  pass(5s);
+  v1::Migration& move = hosts_["a"].ended.emplace_back();
+  move.set_id("by hand");
+  move.set_vm("db");
+  move.set_peer("b");
+  move.set_role(v1::ROLE_SOURCE);
+  move.set_outcome(v1::OUTCOME_LOST);
+  move.set_started_unix_ms(now_.time_since_epoch() / 1ms);
+  pass(5s);
+  // That release starts one so, and carries along the fields of hosts that it does not know.
+  v1::Rollout next;
+  *next.mutable_plan() = store_.rollout().plan();
+  next.set_state(v1::Rollout::STATE_RUNNING);
+  next.set_started_unix_ms(store_.rollout().started_unix_ms() + 10'000);
+  *store_.mutable_rollout() = next;
+  elect();
+  EXPECT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_RUNNING);
+}
+
 TEST_F(Clocks, AHostThatSitsOnItsGrantIsNamedAfterAPlannerWasAhead) {
   for (const char* host : {"a", "b", "c"}) add_host(host, 0);
   clock_ahead_ = 2h;

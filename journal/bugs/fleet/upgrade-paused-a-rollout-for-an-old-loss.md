@@ -10,4 +10,6 @@ Found by an independent tester of the operator's side.
 
 **Fix.** It goes by when that was last started or resumed.
 
-**Tests.** `Rollout.OfAnOlderPlannerIsNotPausedForALossFromBeforeIt`.
+Another tester brought it back by a rollback. A planner of 17adea34 starts a rollout without renewing what ours had noted of the hosts' clocks for an earlier one, and ours believed that. The rollout itself now says whether those times are its own.
+
+**Tests.** `Rollout.OfAnOlderPlannerIsNotPausedForALossFromBeforeIt` and `Clocks.WhatAnEarlierRolloutHasNotedOfThemCountsForNoneOfTheLastReleases`.
