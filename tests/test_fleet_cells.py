@@ -60,6 +60,7 @@ def test_a_standby_takes_over_from_a_planner_that_most_witnesses_cannot_reach(ri
 
 
 @unsanitized
+@pytest.mark.own_cores
 def test_an_agent_that_can_start_no_thread_goes_on_reporting(rig):
     plane, a = start_fleet(rig, dict(a=[]))
     a.host.kill()

@@ -62,6 +62,7 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
 ALL_UNDER_WAY = known_issue("a deadline switches over every move that is under way")
 
 
+@pytest.mark.own_cores  # A move that is slow to be prepared makes way for another.
 @pytest.mark.parametrize("begins_calmly", [False, pytest.param(True, marks=ALL_UNDER_WAY)])
 def test_a_deadline_puts_no_more_vms_into_postcopy_than_fill_the_link(rig, begins_calmly):
     plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
@@ -82,7 +83,7 @@ def test_a_deadline_puts_no_more_vms_into_postcopy_than_fill_the_link(rig, begin
     plane.ask("drain", "a", "--detach", "--deadline", "1ms")
     wait_until(lambda: count("postcopy") >= 2, "postcopy", every=0.1)
     with the_known_issue():
-        assert not happens(lambda: count("postcopy") > 2, 3)
+        assert not happens(lambda: count("postcopy") > 2, 60 if begins_calmly else 3)
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
