@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from libvirt import Cloud, Move
+from libvirt import EMULATOR, NATIVE, Cloud, Move
 from rig import wait_until
 from test_domain_fates import MIGRATE, moving_by
 from test_libvirt import A_MINUTE_MS, CRAWL, booted
@@ -35,6 +35,19 @@ def test_nor_for_one_whose_qemu_has_exited_unknown_to_libvirtd(rig):
     said = alpha.agent.cli("migrate", "db1", "--to", "beta", "--detach")
     assert said.returncode == 5 and "has just stopped" in said.stderr
     assert not listed(alpha)
+
+
+@pytest.mark.parametrize("has_adapter", [True, False])
+def test_an_order_has_failed_if_its_domain_is_ended_before_any_try(rig, has_adapter):
+    cue = (cloud := Cloud(rig)).storage / "cue"
+    script = f"until [ -e {cue} ]; do sleep 0.1; done; {MIGRATE}"
+    alpha, _ = cloud.hosts("alpha", "beta", config=moving_by(script))
+    booted(cloud, vcpus=1, emulator=EMULATOR if has_adapter else NATIVE)
+    alpha.agent.cli("migrate", "db1", "--to", "beta", "--detach").check_returncode()
+    alpha.virsh("destroy", "db1")
+    cue.touch()
+    assert alpha.agent.wait("db1").outcome == ("failed" if has_adapter else "unknown")
+    assert "runs on" not in alpha.agent.cli("status", "db1").stdout
 
 
 def test_a_move_stays_in_postcopy_until_its_command_ends(rig):

@@ -67,8 +67,9 @@ OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) 
   using enum OrderVerdict;
   if (!now.is_here) return kNotYet;
   bool is_open = transfer && transfer->outcome == kNone;
-  bool ran_on = transfer && (has_left_it_running(*transfer) ||
-                             (is_a_stay(transfer->outcome) && now.has_run_again));
+  bool ran_on = transfer ? has_left_it_running(*transfer) ||
+                               (is_a_stay(transfer->outcome) && now.has_run_again)
+                         : now.would_tell;
   if (!*now.is_here && ran_on && now.has_heard_all) return kStayed;
   if (!*now.is_here) return is_open && transfer->carrier == kQemu ? kNotYet : kGone;
   if (now.state == DomainState::kLeftInPostcopy) return kLeftInPostcopy;

@@ -47,6 +47,7 @@ struct Sighting {
   bool has_heard_all = false;           // That QEMU has told this agent of every try.
   bool has_run_again = false;           // That QEMU has said so, since the latest try paused it.
   bool libvirtd_was_off = false;        // All the while since the move began.
+  bool would_tell = false;              // That QEMU has the adapter, and was heard at the order.
 };
 
 // The latest try to send the domain's memory, by the word of whoever carried it. It has completed

@@ -135,6 +135,14 @@ TEST(DomainFate, AnOrderDoesNotWaitForALibvirtdThatRefusesButDoesForQemu) {
   EXPECT_EQ(judge_order(Transfer{kQemu, kFailed}, refused), OrderVerdict::kStayed);
 }
 
+TEST(DomainFate, ADomainThatHasGoneBeforeAnyTryHasStayedOnlyIfItsQemuWouldHaveTold) {
+  for (bool would_tell : {false, true}) {
+    const Sighting now{.is_here = false, .has_heard_all = true, .would_tell = would_tell};
+    EXPECT_EQ(judge_order({}, now), would_tell ? OrderVerdict::kStayed : OrderVerdict::kGone);
+    EXPECT_EQ(judge_order(Transfer{kQemu, kUnknown}, now), OrderVerdict::kGone);
+  }
+}
+
 TEST(DomainFate, ADomainThatHasGoneAfterABlackoutHasStayedOnlyIfItRanAgain) {
   for (Outcome outcome : up_to(kUnknown)) {
     for (bool has_run_again : {false, true}) {
