@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/fleet_timing.h"
 #include "fleet/cell.h"
 #include "fleet/fate.h"
 #include "fleet/marks.h"
@@ -30,6 +31,17 @@ void add_region(v1::Vm& vm, uint64_t bytes, uint64_t page_bytes) {
   region.set_page_bytes(page_bytes);
 }
 
+// A closed door does not stop QEMU's own migration, and a command may try again.
+bool may_bring_a_domain(const v1::Claim& claim) {
+  return claim.vm().managed() && !claim.is_only_watched();
+}
+
+// Its source is silent. Either its destination is not, or that has since been heard without it.
+bool is_known_at(const Host* to, const Host& from, const std::string& vm) {
+  return to != nullptr &&
+         (to->present || (!to->is_receiving(vm) && to->heard > from.heard + kReportInterval));
+}
+
 // For a move that is not told. Either host is null if it has not been heard.
 bool is_over(const v1::Claim& claim, const Host* from, const Host* to, bool is_to_a_member) {
   const std::string& name = claim.vm().name();
@@ -39,7 +51,7 @@ bool is_over(const v1::Claim& claim, const Host* from, const Host* to, bool is_t
     return stayed->state != v1::Vm::STATE_LEAVING || from->leaving.contains(name);
   }
   // libvirt lists a domain as soon as it has begun to arrive.
-  if (has_arrived(claim, to) && (hears_source || !claim.vm().managed())) return true;
+  if (has_arrived(claim, to) && (hears_source || !may_bring_a_domain(claim))) return true;
   if (!hears_source || from->may_have_unseen_vms()) return false;
   if (hears_destination && to->is_receiving(name)) return false;
   // It may be of another cell, or an operator may have called it by another name.
@@ -144,26 +156,28 @@ void Cell::claim_moves_of_others() {
   for (const auto& [name, host] : hosts_) {
     for (const v1::Migration& m : host.migrations) {
       if (m.role() != v1::ROLE_SOURCE) {
-        if (m.phase() == v1::PHASE_POSTCOPY && !is_called_dead(intent_, m.peer()))
+        if ((m.phase() == v1::PHASE_POSTCOPY || !host.present) &&
+            !is_called_dead(intent_, m.peer()))
           claim_from_silent(host, m);
         continue;
       }
       auto move = host.leaving.find(m.vm());
       if (move == host.leaving.end() || move->second.stage != Move::Stage::kUnderWay) continue;
-      const Host* to = find_host(m.peer());
-      bool is_watched = host.present ? !is_out(mark_of(intent_, name)) : to && to->present;
-      if (!is_watched || m.phase() >= v1::PHASE_HANDOVER) claim_if_new(host, move->second, m);
+      bool can_wait = host.present ? !is_out(mark_of(intent_, name))
+                                   : is_known_at(find_host(m.peer()), host, m.vm());
+      if (!can_wait || m.phase() >= v1::PHASE_HANDOVER) claim_if_new(host, move->second, m);
     }
   }
 }
 
 // For a move that its destination tells of. One host cannot take all claims in others' names.
 void Cell::claim_from_silent(const Host& to, const v1::Migration& m) {
-  if (!to.present || m.role() != v1::ROLE_DESTINATION || !intent_.hosts().contains(m.peer()) ||
+  if (m.role() != v1::ROLE_DESTINATION || !intent_.hosts().contains(m.peer()) ||
       find_present(m.peer()))
     return;
   const Host unheard{.name = m.peer()};
   const Host& from = hosts_.contains(m.peer()) ? hosts_.at(m.peer()) : unheard;
+  if (!to.present && (to.heard < from.heard || is_called_dead(intent_, to.name))) return;
   auto is_its = [&](const v1::Claim& one) {
     return one.from() == from.name && one.vm().name() == m.vm();
   };
@@ -178,8 +192,9 @@ void Cell::claim_if_new(const Host& from, const Move& move, const v1::Migration&
       std::ranges::count(intent_.claims(), from.name, &v1::Claim::from) >= kMostClaimsOfOthers)
     return;
   add_claim(from, move);
-  if (m.id().empty()) return;
   v1::Claim& claim = *intent_.mutable_claims()->rbegin();
+  claim.set_is_only_watched(!is_out(mark_of(intent_, from.name)));
+  if (m.id().empty()) return;
   claim.set_move(digest_of(m));
   // Its destination may have called it completed already.
   auto& earlier = *claim.mutable_earlier();
@@ -411,8 +426,7 @@ void Cell::list_arrivals() {
     Host* to = find_host(claim.to());
     if (to == nullptr || is_told(claim, from)) continue;
     Instant since = from != nullptr ? std::max(began_, from->accounted) : began_;
-    // A closed door does not stop QEMU's own migration.
-    bool is_dormant = now_ > since + kLongSilence && !claim.vm().managed();
+    bool is_dormant = now_ > since + kLongSilence && !may_bring_a_domain(claim);
     to->arrivals.push_back({.vm = vm_of(claim.vm(), policy_),
                             .from = claim.from(),
                             .is_stray = true,

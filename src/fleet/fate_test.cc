@@ -613,12 +613,12 @@ TEST_F(Fate, AVmThatHasGoneWithASourceInServiceIsNamedToo) {
 // "db" is moved by hand, and a rollout waits only for "e".
 class MoveByHand : public Fate {
  protected:
-  void reach(v1::Phase phase) {
+  void reach(v1::Phase phase, bool managed = false) {
     hosts_.clear();
     store_.Clear();
     cell_.reset();
     for (const char* host : {"a", "b", "c", "d", "e"}) add_host(host, 100);
-    v1::Vm& vm = boot("a");
+    v1::Vm& vm = boot("a", managed);
     elect();
     for (const char* host : {"a", "b", "c", "d"}) ASSERT_TRUE(cell_->cordon(host));
     move_.set_id("by hand");
@@ -689,6 +689,43 @@ TEST_F(MoveByHand, FailsALaterDrainOnceItsDestinationIsBackWithoutIt) {
   EXPECT_EQ(cell_->status("a").value().state(), v1::HostStatus::STATE_DRAINING);
   restart_agent("b");
   EXPECT_EQ(losses(), 1);
+}
+
+TEST_F(MoveByHand, PausesARolloutThoughItsSourceFellSilentLongBeforeItsDestination) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  pass(2min);
+  lose_power("b");
+  for (const char* host : {"b", "a"}) {
+    ASSERT_TRUE(cell_->uncordon(host, /*dead=*/true) && cell_->cordon(host));
+    pass();
+  }
+  EXPECT_EQ(end_rollout(), v1::Rollout::STATE_PAUSED);
+  EXPECT_TRUE(cell_->intent().claims().empty());
+}
+
+TEST_F(MoveByHand, ThatItsDestinationHasGivenUpIsNotClaimedWhenThatFallsSilentToo) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  pass(5s);
+  migration("b", "db").set_outcome(v1::OUTCOME_FAILED);
+  pass();
+  lose_power("b");
+  EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE);
+}
+
+TEST_F(MoveByHand, OfADomainDoesNotHoldItsDestinationUntilItsSourceIsBack) {
+  for (bool has_arrived : {true, false}) {
+    reach(v1::PHASE_POSTCOPY, /*managed=*/true);
+    hosts_["a"].silent = true;
+    if (has_arrived) tell_of_arrival("a", move_);
+    migration("b", "db").set_outcome(has_arrived ? v1::OUTCOME_COMPLETED : v1::OUTCOME_FAILED);
+    hosts_["b"].report.clear_vms();
+    pass();
+    elect();
+    if (!has_arrived) pass(1min);
+    EXPECT_EQ(drain("b").state(), v1::HostStatus::STATE_DRAINED) << has_arrived;
+  }
 }
 
 TEST_F(MoveByHand, ThatIsStillInPrecopyPausesNoRollout) {

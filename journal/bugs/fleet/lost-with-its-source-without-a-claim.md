@@ -13,6 +13,8 @@ Another tester broke that in four ways, since the destination can be unheard or 
 
 **Fix.** The claim is stored while the hosts can still tell. A move gets one when either shows it past precopy, or when both fall silent. The rules for a drain's own moves then apply. A destination that waits for a source that is called dead, or has forgotten the move, pauses a rollout at once.
 
+**What that brought.** A tester found two new bugs. A domain's claim held its destination until its source was back, as one for our own order must, since the command may try again. So a claim now says if it is only watched. And a move that its destination had given up was claimed when that fell silent too, so its last report now counts.
+
 **What was weighed.** A claim from a move's start. Each crash in precopy would then hold a domain's destination from its reboot, and a planner that dies just before would still leave a gap. We had hoped to delete `Host::undated`, but it still serves a move that no planner saw.
 
 **The limit.** If no planner heard either host from precopy on, the move began before the drain or the rollout, and the destination is silent or has forgotten it, the source's record is that of an old disk in every bit. It does not count.

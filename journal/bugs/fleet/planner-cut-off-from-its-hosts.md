@@ -1,6 +1,6 @@
 # A planner that reached etcd and no host kept its cell stopped
 
-**Fixed.** Cost: a standby reads the intent every 3 s while a host keeps calling it. Hosts that are off count for the planner in office until they are called dead. If they are most of the cell, stop that planner by hand.
+**Fixed.** Cost: a standby reads the intent every 3 s while a host keeps calling it. Hosts that are off count for the planner in office until they are cordoned, out or called dead. If they are most of the cell, stop that planner by hand.
 
 Found by an independent tester.
 

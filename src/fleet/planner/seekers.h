@@ -28,7 +28,8 @@ class Seekers {
     auto seeks = [&](const std::string& host) { return has(host, now); };
     int lead = 0;
     for (const auto& [host, member] : intent.hosts()) {
-      lead += seeks(host) ? 1 : is_called_dead(intent, host) ? 0 : -1;
+      bool is_in_service = !is_called_dead(intent, host) && is_blank(mark_of(intent, host));
+      lead += seeks(host) ? 1 : is_in_service ? -1 : 0;
     }
     const auto& witnesses = intent.witnesses().hosts();
     return lead >= 0 && 2 * std::ranges::count_if(witnesses, seeks) > witnesses.size();

@@ -35,6 +35,9 @@ TEST(Seekers, DoNotCountIfMoreHostsMayAttendTheOtherPlanner) {
   EXPECT_FALSE(seekers.has_most_of(intent, now));
   intent.add_dead("e");
   EXPECT_TRUE(seekers.has_most_of(intent, now));
+  intent.clear_dead();
+  (*intent.mutable_marks())["e"].set_cordoned(true);
+  EXPECT_TRUE(seekers.has_most_of(intent, now));
 }
 
 }  // namespace
