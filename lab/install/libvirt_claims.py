@@ -71,7 +71,7 @@ def a_domain_leaves_and_returns_by_qemus_own_move_but_in_the_clear_only_if_allow
 
 def purging_under_a_running_domain_leaves_it_and_qemu(a, b):
     a.run("apt-get purge -y pageferry")
-    assert a.run("virsh domstate demo") == "running"
+    assert a.run("virsh domstate demo") == "running", a.run("virsh domstate --reason demo")
     assert not a.run(f"dpkg --verify qemu-system-x86 | grep /usr/bin || dpkg-divert --list {QEMU}")
     a.run("virsh destroy demo; virsh start demo")
 
