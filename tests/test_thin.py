@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from fake_vmm import FakeVmm, memfd
+from known import known_issue, the_known_issue
 from relay import Relay
 from rig import wait_until
 from rig.units import MiB
@@ -184,3 +185,15 @@ def test_an_agent_can_write_only_to_a_vm_that_is_arriving(rig, a, b):
     arriving.release()
     assert_moved(vm, a, b, leaving, arriving)
     wait_until(lambda: rights(b) == {"r--s"}, "the agent to give up its right to write")
+
+
+@known_issue("small pages are counted, and not reserved")
+def test_the_room_that_a_move_was_promised_is_kept_for_it(a, b):
+    leaving, arriving = thin_vmm(), thin_vmm(incoming=True)
+    assert leaving.attach(a) and arriving.attach(b)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.hold(lambda frame: isinstance(frame, Chunk))
+        a.migrate("fake", relay, precopy_passes=0)
+        relay.wait_for_held(Chunk)
+        with the_known_issue():
+            assert allocated(arriving) >= allocated(leaving)

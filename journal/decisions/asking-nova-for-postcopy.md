@@ -30,8 +30,9 @@ In the first drain, the instance that needed postcopy ended in `ERROR`, though i
 
 Neutron was starved of CPU, and took seconds for a call. By Nova's source, a move without postcopy makes the same two calls,
 whoever carries it, but we have not shown the error with QEMU's mover. A postcopy that lasts longer than Neutron's call would hide it, so
-a quick one makes it likelier. **Nothing is done about it yet.** Holding "completed" back from libvirt for a few seconds after
-a postcopy has begun would cost the guest nothing, and is the first thing to try.
+a quick one makes it likelier. **Nothing is done about it.** eb8c49b1 held "completed" back from libvirt for ten seconds after
+a postcopy of Nova's had begun, and had one real move. It was left out: no time is long enough for every Neutron, each such move would hold
+one of Nova's slots for that long, and without a Nova in the tests nothing could show that it helps.
 
 ## The runs so far
 All were on a machine that other work kept busy, at idle priority, with guests of 256 MiB under TCG. Their times say nothing about speed.
