@@ -47,6 +47,15 @@ TEST_F(SameDisk, MayLookOlderThroughAHostsCache) {
   EXPECT_TRUE(fits());
 }
 
+TEST_F(SameDisk, MayHaveChangedIfOthersMayWriteItButHasItsLength) {
+  source.images = {{.name = "/v", .is_shared = true, .inode = 1, .file_bytes = 8, .digest = 7}};
+  destination = source;
+  ++destination.images[0].modified_ns, ++destination.images[0].digest;
+  EXPECT_TRUE(fits());
+  ++destination.images[0].file_bytes;
+  EXPECT_FALSE(fits());
+}
+
 TEST_F(SameDisk, MayBeLargerOnlyIfItIsRaw) {
   ++destination.bytes;
   EXPECT_FALSE(fits());

@@ -8,6 +8,6 @@ Found by an independent tester, with `<readonly/><shareable/>` under libvirt 9 a
 
 **Cause.** Every read-only image was taken for a base, which nobody may change while it is in use.
 
-**Fix.** The adapter asks QEMU whether the disk's device shares the permission to write. Such an image is not read whole, and the same inode is enough, as for a writable one.
+**Fix.** The adapter asks QEMU whether the disk's device shares the permission to write. Such an image is not read whole, and the same inode and length are enough.
 
 **Tests.** `test_a_vm_moves_while_another_writes_a_volume_that_it_only_reads`, and from the other side `test_a_hosts_own_copy_of_such_a_volume_is_still_compared`.
