@@ -98,3 +98,13 @@ def test_an_accepted_order_of_postcopy_outlasts_a_restart(cloud):
     alpha.agent.wait("db1", lambda now: now.phase == "precopy")
     cue.touch()
     wait_until(lambda: was_ordered(alpha), "the order", every=0.1)
+
+
+def test_a_suspended_domain_needs_no_dirty_log(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    card = "<interface type='bridge'><source bridge='br0'/><model type='vmxnet3'/></interface>"
+    domain = firmware_only(cloud, mib=128, memory="small", devices=card)
+    await_attach(alpha)
+    alpha.virsh("suspend", "db1")
+    (move := Move(domain, alpha, beta)).succeed()
+    assert move.by_pageferry().tracking == "comparing" and beta.state("db1").startswith("paused")

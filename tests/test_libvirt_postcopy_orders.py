@@ -8,9 +8,10 @@ import pytest
 import test_libvirt
 from fleets import happens
 from known import known_issue, the_known_issue
-from libvirt import LoadedDomain, Move
+from libvirt import NATIVE, LoadedDomain, Move
 from rig import wait_until
 from rig.process import Process
+from test_domain_fates import MIGRATE, moving_by
 from test_libvirt import A_MINUTE_MS, CRAWL, booted
 from test_libvirt_attempts import join_a_fleet
 from test_packaging import PACKAGING
@@ -63,6 +64,32 @@ def test_the_packaged_commands_move_a_guest_that_outruns_the_link_without_slowin
     assert was_ordered(alpha)
     assert not any('"auto-converge","state":true' in line for line in alpha.dialogue())
     domain.audit()
+
+
+@pytest.mark.parametrize("options", [{"emulator": NATIVE}, {"memory": "private"}], ids=str)
+def test_they_destroy_no_paused_domain_that_qemus_own_migration_has_brought(cloud, options):
+    alpha, beta = cloud.hosts("alpha", "beta", config=packaged_mover(cloud))
+    domain = booted(cloud, vcpus=1, **{"memory": "small", **options})
+    alpha.virsh("suspend", "db1")
+    alpha.agent.cli("migrate", "db1", "--to", "beta").check_returncode()
+    if "emulator" in options:  # There pageferry cannot have QEMU take the disks.
+        said = beta.agent.cli("migrate", "db1", "--to", "alpha")
+        assert said.returncode == 10 and "Resume it first" in said.stdout
+        beta.virsh("resume db1; suspend db1")
+    beta.agent.cli("migrate", "db1", "--to", "alpha").check_returncode()
+    alpha.virsh("resume", "db1")
+    domain.audit()
+
+
+@known_issue("QEMU 7.2 aborts when it migrates disks that it does not hold")
+def test_nor_does_another_command(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta", config=moving_by(MIGRATE))
+    booted(cloud, vcpus=1, memory="small", emulator=NATIVE)
+    alpha.virsh("suspend", "db1")
+    alpha.agent.cli("migrate", "db1", "--to", "beta").check_returncode()
+    beta.agent.cli("migrate", "db1", "--to", "alpha")
+    with the_known_issue():
+        assert "bdrv_inactivate_recurse" not in beta.domain_log("db1")
 
 
 def test_they_give_up_on_one_that_outruns_the_link_and_gets_no_postcopy(cloud):

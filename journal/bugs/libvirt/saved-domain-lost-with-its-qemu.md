@@ -12,4 +12,7 @@ Found by an independent tester of the connectors. QEMU's own migration loses suc
 **Fix.** It hears that as soon as QEMU has saved the domain, and goes on to wait at the destination, which still shows nothing before the offer. An offer with postcopy already worked that way.
 So virsh cannot succeed any sooner, and until the offer an abort or a failure still has the agent run the domain at the source.
 
-**Tests.** `test_a_domain_arrives_though_its_qemu_dies_once_it_is_saved`, with `test_a_domain_that_is_saved_can_still_stay`.
+**Too early.** It then heard that on QEMU's own event, some milliseconds before the adapter had put the state where it outlives QEMU. An independent tester killed QEMU as soon as the log said "saved", and lost the domain in 5 of 9 tries.
+Now libvirt and the log are told only when the state is in the ledger and the fence has marked it. A death before that is the crash of a VM that has not been saved. One between the two leaves a copy for `retry`.
+
+**Tests.** `Leaving.LibvirtHearsOfTheSaveOnlyOnceTheStateWouldOutliveQemu`, and `test_a_domain_arrives_though_its_qemu_dies_once_it_is_saved`, with `test_a_domain_that_is_saved_can_still_stay`.

@@ -76,7 +76,7 @@ class Domain {
   virtual bool may_send_unsupported_in_the_clear() = 0;
   // Fails if pageferry cannot move the VM as it is now. Otherwise, discards and snapshots are held
   // off until finish(), and the agent may pause the VM. Returns a number for the migration.
-  virtual Result<uint64_t> prepare_to_leave(bool may_use_postcopy) = 0;
+  virtual Result<uint64_t> prepare_to_leave(bool needs_no_log) = 0;
   // The agent may pause it no more. Returns false if it has begun to.
   virtual bool forbid_pause() = 0;
   // If the saved VM stays after all, it stays paused until libvirt's `cont`.

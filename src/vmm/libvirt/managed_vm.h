@@ -35,7 +35,7 @@ class ManagedVm final : private qemu::Manager {
   void await_settings();
   Result<> check_definition();
   bool review();
-  Result<uint64_t> prepare_to_leave(bool may_use_postcopy);
+  Result<uint64_t> prepare_to_leave(bool needs_no_log);
   bool forbid_pause();
   void leave_running_to_libvirt();
   Result<> await_vm();

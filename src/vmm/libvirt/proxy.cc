@@ -63,8 +63,8 @@ class Proxy final : private Domain {
   bool may_send_unsupported_in_the_clear() override {
     return ::access(kUnsupportedPermissionFile, F_OK) == 0;
   }
-  Result<uint64_t> prepare_to_leave(bool may_use_postcopy) override {
-    return vm_.prepare_to_leave(may_use_postcopy);
+  Result<uint64_t> prepare_to_leave(bool needs_no_log) override {
+    return vm_.prepare_to_leave(needs_no_log);
   }
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }

@@ -130,7 +130,7 @@ class TestDomain : private Domain {
   Result<> check_definition() override { return definition; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
   bool may_send_unsupported_in_the_clear() override { return true; }
-  Result<uint64_t> prepare_to_leave(bool /*may_use_postcopy*/) override {
+  Result<uint64_t> prepare_to_leave(bool /*needs_no_log*/) override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
     return ++progress.request;
