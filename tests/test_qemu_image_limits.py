@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from counting import Counting
+from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 from shims import preloading
@@ -110,6 +111,50 @@ def test_bases_that_are_touched_in_precopy_hold_no_move_up(rig, a, b):
     switch.touch()
     for base in bases:
         os.utime(base)
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
+
+
+@known_issue("the kernel reports a change of that time alone as a write")
+def test_nor_does_one_that_gets_only_a_new_time_of_change(rig, a, b):
+    _, _, (base, _), switch = on_own_bases(rig, a, b)
+    begun = a.migrate("db1", b, ENDLESS).id
+    a.wait(begun, lambda now: now.phase == "precopy")
+    switch.touch()
+    run("touch", "-m", base)
+    a.switch_over(begun)
+    outcome = a.wait(begun).outcome
+    with the_known_issue():
+        assert outcome == "completed"
+
+
+def test_a_move_waits_for_a_touched_base_whose_samples_are_slow(rig, a, b):
+    top, switch = overlay(rig, base := large_base(rig)), rig.directory / "slow"
+    held = {"HOLD_WHILE": switch, "HOLD_SAMPLES": 1}
+    a.wrapper = preloading(rig, "hold_reading_of_bases.c", **held)
+    own = on_base(top, shutil.copy(base, rig.directory / "other"))
+    leaving, arriving = pair(rig, a, b, QEMU, drive(top), own)
+    wait_until(lambda: not reads_a_base(leaving), "the base to be read")
+    switch.touch()
+    os.utime(base)
+    begun = a.migrate("db1", b, ENDLESS).id
+    now = a.wait(begun, lambda now: now.phase != "prepare" or "reading" in now.waiting_for)
+    assert now.phase == "prepare"
+    switch.unlink()
+    a.wait(begun, lambda now: now.phase == "precopy")
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
+
+
+def test_touches_while_a_base_is_looked_at_hold_no_move_up(rig, a, b):
+    top, switch = overlay(rig, base := large_base(rig)), rig.directory / "slow"
+    a.wrapper = preloading(rig, "touch_while_sampling.c", BASE=base, TOUCH_WHILE=switch)
+    own = on_base(top, shutil.copy(base, rig.directory / "other"))
+    _, arriving = pair(rig, a, b, QEMU, drive(top), own)
+    begun = a.migrate("db1", b, ENDLESS).id
+    a.wait(begun, lambda now: now.phase == "precopy")
+    switch.touch()
+    os.utime(base)  # So the samples are read again in the pause.
     a.switch_over(begun)
     assert a.wait(begun).outcome == "completed" and holds_the_write(arriving)
 

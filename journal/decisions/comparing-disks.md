@@ -27,6 +27,6 @@ A read-only disk whose device lets others write it is no base. It goes by its in
 - Two files that have one length and differ only between the samples, if they are writable or shareable, or lie on a network file system and have one time.
 - Another base below a disk that libvirt copies along.
 - Another volume of the same size behind a block device or a network protocol, unless the source's name or a header has changed.
-- Writable files on two file systems that happen to have one inode number.
+- Writable files on two file systems that happen to have one inode number, and shareable ones that also have one length.
 
 No network file system was tried. The unit tests stand in for other inodes and for cached attributes.

@@ -29,7 +29,8 @@ std::string chain_of(const DiskTraits& disk) {
 // Or a copy that has kept its time, as one by `cp -p` does.
 bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0) return false;
-  const bool may_change = here.is_writable || (here.is_shared && here.file_bytes == there.file_bytes);
+  const bool may_change =
+      here.is_writable || (here.is_shared && here.file_bytes == there.file_bytes);
   if (may_change && here.inode == there.inode) return true;
   if (here.file_bytes != there.file_bytes || here.modified_ns != there.modified_ns) return false;
   if (here.is_writable) return !here.is_replaced;

@@ -1,6 +1,6 @@
 # libvirt gives a shared image back to root if it has not ended the source itself
 
-**Partly fixed.** A domain that cannot have its disks is no longer said to have moved well. Cost: such a move ends up to 5 s later. The package's hook keeps libvirt from the image. A pool's volume is still root's for a moment.
+**Partly fixed.** A domain that cannot have its disks is no longer said to have moved well. Cost: such a move ends up to 5 s later. The package's hook gives the image back to QEMU's user. It is still root's for a moment, unless the disk has `relabel='no'` or `dynamic_ownership` is off.
 
 Found by an independent tester.
 
@@ -15,10 +15,10 @@ The success was told because under libvirt the adapter's resume did nothing, and
 
 **Second fix.** Code in QEMU cannot change a file's owner, but [the hook](../../../packaging/libvirt/hook) can. If the domain's log says that it was saved and has not stayed, the hook notes the images' owners as the domain stops, and puts them back once libvirt has done.
 
-**Third fix.** That left the moment between the two, in which a write over NFS may fail. Nothing that QEMU can say makes a libvirtd without a job end it as migrated, but libvirt passes over a file on a read-only mount.
-So for that moment the hook mounts each file of the XML over itself, read-only. Whoever has it open notices nothing. The next call of the hook for that domain takes the mount away, also if libvirtd has died in between. Cost: a domain that shares the image and starts on that host just then cannot open it for writing.
-If the mount is refused, the second fix still holds. It was not tried under AppArmor, nor on NFS.
+**What is left.** The moment between those two, in which a write over NFS may fail. No hook runs in libvirt's place, and nothing that QEMU can say makes a libvirtd without a job end it as migrated. A pool's volume and the firmware's variables are found only in the logged command line, so not once that has been rotated away.
 
-**What is left.** A pool's volume and the firmware's variables are found only in the logged command line, and not once that has been rotated away. QEMU can write to that log, so root mounts nothing on its word, and they have only the second fix. A block device is each host's own node, and needs neither.
+**Failed attempt.** libvirt passes over a file on a read-only mount. So in 8d7cc17c the hook mounted each image over itself, read-only, for that moment, and the test passed.
+An independent tester then had two domains that share a volume end at once. One mount covered the other, which stayed for good, and no domain with that volume could start on that host.
+A lock, and leaving a file alone that was read-only already, passed those cases. But any mount that is left behind is worse than this bug, and neither AppArmor nor NFS could be tried. So it was taken out again.
 
-**Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run` and the four after it, of which the last is expected to fail.
+**Tests.** `test_a_domain_that_cannot_have_its_image_is_not_said_to_run` and the three after it, of which the last is expected to fail.

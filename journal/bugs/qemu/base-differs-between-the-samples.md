@@ -1,6 +1,6 @@
 # A guest was moved onto a base that differs between the samples
 
-**Fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when both have done so, first the source and then the destination.
+**Partly fixed.** Cost: each QEMU reads every read-only image on its host's own storage once, at 33 MiB/s or less until a move asks. A move begins only when both have done so, first the source and then the destination.
 
 Known from [the design of the comparison](../../decisions/comparing-disks.md). A test then changed one byte of a host's own base, raw or qcow2, and the dry run said that the VM fits.
 
@@ -26,7 +26,10 @@ Each QEMU begins as it starts.
 
 **Not chosen.** To keep the hash in an attribute of the base, for the next QEMU. Any tenant's QEMU could then falsify it for all. To watch for a QEMU's whole life: a user has 128 instances of inotify, and the dirty log needs one too. A dry run's watch does last until that QEMU's next move has ended.
 
-**Limits.** A base that is really written in mid-move gets a second to be read again, and the move fails after that. inotify does not report a store through a mapping, or by Linux's own AIO, so such a write passes if the file is also touched in the same move. An agent of the last release does not wait, so there the move can still fail.
+A later tester's touches came while the samples were read, and their event was used up before their time had been seen. It is now remembered for the whole move.
+And the reading of a touched base began only after its samples. On a slow disk the description went without either, and the move failed at its pause. Readings now begin first.
 
-**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the three after it and the last three of [that file](../../../tests/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
+**Limits.** The kernel reports `touch -m` as a write, though Nova's touch as none. A base that is written in mid-move gets a second to be read again, and the move fails after that. inotify does not report a store through a mapping, or by Linux's own AIO, so such a write passes if the file is also touched in the same move. An agent of the last release does not wait, so there the move can still fail.
+
+**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the six after it and the last three of [that file](../../../tests/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
 The two expected failures were replaced, since their move now waits and does not fail. The test of a copied base under libvirt had been opening the very same file: libvirt leaves the chain out of the XML in which it replaced the name.

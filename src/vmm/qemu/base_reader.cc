@@ -153,7 +153,8 @@ void BaseReader::follow(const std::string& name, const FileVersion& version) {
     auto reading = find(name);
     if (watch == watches.by_name.end() || !reading) return;
     watches.read_events();
-    const uint32_t events = std::exchange(watch->second.events, 0);
+    // A touch is remembered, since it may have come after `version` was taken.
+    const uint32_t events = std::exchange(watch->second.events, watch->second.events & IN_ATTRIB);
     const FileVersion before = std::exchange(watch->second.version, version);
     FileVersion touched = before;
     std::get<int64_t>(touched) = std::get<int64_t>(version);

@@ -18,6 +18,13 @@ int64_t time_of(const struct stat& file) { return std::get<int64_t>(version_of(f
 
 bool is_base(const ImageTraits& image) { return !image.is_writable && !image.is_shared; }
 
+std::optional<FileVersion> version_of_base(const block_layer::Image& image) {
+  struct stat file{};
+  if (!is_base(image.traits) || ::fstat(image.file.get(), &file) != 0 || !S_ISREG(file.st_mode))
+    return std::nullopt;
+  return version_of(file);
+}
+
 bool is_same_file(const struct stat& one, const struct stat& other) {
   if (!S_ISREG(one.st_mode)) return one.st_rdev == other.st_rdev;
   return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
@@ -79,7 +86,6 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
     }
     traits.digest = digests.of_file;
     if (is_base(traits)) {
-      if (sampling >= needed) bases_.watch(image);
       bases_.follow(traits.name, digests.version);
       if (sampling >= needed) bases_.begin(image, digests.version);
       bases_.tell(traits, digests.version);
@@ -97,10 +103,21 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
     PF_TRY(is_waiting ? block_layer::check_readable() : block_layer::check_can_let_go());
     drives = PF_TRY(block_layer::drives(qemu_));
   }
+  // Samples can take so long that a description has to go without them, and tell of a reading.
+  for (block_layer::Drive& drive : drives) {
+    if (drive.is_flash) continue;
+    for (block_layer::Image& image : drive.images) {
+      if (!is_waiting) follow_name(image, sampling != Sampling::kNone);
+      const std::optional<FileVersion> version = version_of_base(image);
+      if (!version || sampling == Sampling::kNone) continue;
+      bases_.watch(image);
+      bases_.follow(image.traits.name, *version);
+      bases_.begin(image, *version);
+    }
+  }
   Traits::Disks disks;
   for (block_layer::Drive& drive : drives) {
     for (block_layer::Image& image : drive.images) {
-      if (!is_waiting && !drive.is_flash) follow_name(image, sampling != Sampling::kNone);
       bool has_its_name = PF_TRY(identify(image, drive.is_flash ? Sampling::kNone : sampling));
       if (is_waiting && !has_its_name) {
         return fail(Error::Kind::kRefused,
@@ -124,10 +141,8 @@ void DiskSurvey::read_ahead() {
   if (!drives) return;
   for (const block_layer::Drive& drive : *drives) {
     for (const block_layer::Image& image : drive.images) {
-      struct stat file{};
-      if (!drive.is_flash && is_base(image.traits) && ::fstat(image.file.get(), &file) == 0 &&
-          S_ISREG(file.st_mode))
-        bases_.begin(image, version_of(file));
+      if (auto version = version_of_base(image); version && !drive.is_flash)
+        bases_.begin(image, *version);
     }
   }
 }
