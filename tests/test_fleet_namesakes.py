@@ -4,15 +4,27 @@ import shutil
 
 import pytest
 from fleets import happens, start_fleet
+from known import known_issue, the_known_issue
+from released import install
 from rig import wait_until
 from test_booted_afresh_later import crash
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
-@pytest.mark.parametrize("is_a_namesake", [False, True])
-def test_only_the_vms_own_arrival_lets_a_drain_succeed(rig, is_a_namesake):
+UNTIED_IDS = known_issue("an agent of the last release does not tie a move's id to its VMM")
+
+
+@pytest.mark.parametrize(
+    "is_a_namesake, age",
+    [(False, "today"), (True, "today"), pytest.param(True, "released", marks=UNTIED_IDS)],
+)
+def test_only_the_vms_own_arrival_lets_a_drain_succeed(rig, request, is_a_namesake, age):
     plane, a, b, *others = start_fleet(rig, dict(a=["db"], b=[], c=[], d=[], e=[]))
+    if age == "released":
+        install(a.host, request.getfixturevalue("programs")[age])
+        a.restart_agent()
+        wait_until(a.host.vms, "the VMM to attach")
     for other in (b, *others):
         plane.ask("cordon", other.name)
     plane.ask("drain", "a", "--detach")
@@ -46,4 +58,6 @@ def test_only_the_vms_own_arrival_lets_a_drain_succeed(rig, is_a_namesake):
     a.host.config["fleet.planners"] = planners
     a.host.start()
     said = plane.cli("drain", "a")
-    assert said.returncode == (13 if is_a_namesake else 0), said.stdout
+    assert said.returncode in (0, 13), said.stderr
+    with the_known_issue():
+        assert said.returncode == (13 if is_a_namesake else 0), said.stdout

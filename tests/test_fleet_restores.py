@@ -6,6 +6,7 @@ import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from fleets import CELL, SlowToConnect, fail_over, happens, refusal, start_fleet
+from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -127,11 +128,13 @@ def test_a_cordon_holds_beside_a_planner_that_cannot_know_of_the_restored_member
     assert "cordoned" in refusal(a)
 
 
-def test_a_cordon_outlives_a_planner_that_has_stayed_in_office_with_the_old_members(rig):
+def cordon_beside_a_stale_planner(rig, leaves_a_behind=False):
+    """The planner of the old members stays in office, and cannot know of the restored one."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
     (kept, _, last), (old, new) = plane.etcd, plane.planners[CELL]
-    a = Machine(rig, "a", CELL, "a", [old.address, new.address], "64MiB")
-    plane.await_hosts(1)
+    names = "abc" if leaves_a_behind else "a"
+    hosts = [Machine(rig, it, CELL, it, [old.address, new.address], "64MiB") for it in names]
+    plane.await_hosts(len(hosts))
     snapshot = save(rig, last)
     old.kill(), new.kill(), last.kill()
     last.restore(snapshot, alone=True)
@@ -139,21 +142,40 @@ def test_a_cordon_outlives_a_planner_that_has_stayed_in_office_with_the_old_memb
     road = SlowToConnect(kept.address, 2379)
     road.is_cut = True
 
-    def start(planner, *members):
+    def start(planner, members, callers):
         settings, seen = planner.config_file.read_text(), len(planner.events())
-        planner.config_file.write_text(re.sub(r"(members = ).*", rf"\1{[*members]}", settings))
+        planner.config_file.write_text(re.sub(r"(members = ).*", rf"\1{members}", settings))
+        for caller in callers:
+            caller.host.kill()
         planner.start()
-        a.host.config["fleet.planners"] = [planner.address]
-        a.restart_agent()
+        for caller in callers:
+            caller.host.config["fleet.planners"] = [planner.address]
+            caller.host.start()
         wait_until(lambda: planner.events()[seen:] and planner.is_active(), "office", every=0.2)
 
-    start(old, *[it.address for it in plane.etcd[:2]])
+    start(old, [it.address for it in plane.etcd[:2]], hosts)
     plane.ask("uncordon", "a")
-    start(new, last.address, road.address)
+    start(new, [last.address, road.address], hosts[leaves_a_behind:])
     only_new = rig.directory / "new.toml"
     only_new.write_text(plane.operator_file.read_text().replace(f'"{CELL}={old.address}", ', ""))
+    if leaves_a_behind:  # The other planner may have begun to replace its witnesses.
+        plane.cli("accept-intent", file=only_new).check_returncode()
     assert plane.cli("cordon", "a", file=only_new).returncode == 0
+    return plane, old, new, road, *hosts
 
+
+@known_issue("nothing tells a host that reaches only the old members' planner of the other")
+def test_a_cordon_holds_for_a_host_that_reaches_only_a_stale_planner(rig):
+    *_, a, b, _ = cordon_beside_a_stale_planner(rig, leaves_a_behind=True)
+    b.vmms.boot("db", "16MiB")
+    wait_until(b.host.vms, "the VMM to attach")
+    outcome = b.host.wait(b.host.migrate("db", a.host).id).outcome
+    with the_known_issue():
+        assert outcome == "failed"
+
+
+def test_a_cordon_outlives_a_planner_that_has_stayed_in_office_with_the_old_members(rig):
+    plane, old, new, road, a = cordon_beside_a_stale_planner(rig)
     road.is_cut = False
     wait_until(lambda: "etcd is split" in str(new.events()), "it to see both", every=0.2)
     assert not happens(lambda: not new.is_active(), 15)
