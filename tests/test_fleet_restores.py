@@ -164,6 +164,7 @@ def cordon_beside_a_stale_planner(rig, leaves_a_behind=False):
     return plane, old, new, road, *hosts
 
 
+@pytest.mark.own_cores  # Neither planner may lose its lease.
 @known_issue("nothing tells a host that reaches only the old members' planner of the other")
 def test_a_cordon_holds_for_a_host_that_reaches_only_a_stale_planner(rig):
     *_, a, b, _ = cordon_beside_a_stale_planner(rig, leaves_a_behind=True)
@@ -174,6 +175,7 @@ def test_a_cordon_holds_for_a_host_that_reaches_only_a_stale_planner(rig):
         assert outcome == "failed"
 
 
+@pytest.mark.own_cores
 def test_a_cordon_outlives_a_planner_that_has_stayed_in_office_with_the_old_members(rig):
     plane, old, new, road, a = cordon_beside_a_stale_planner(rig)
     road.is_cut = False
