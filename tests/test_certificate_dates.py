@@ -114,6 +114,19 @@ def test_a_vm_goes_back_if_its_destination_dies_in_a_cut_and_certificates_expire
         assert a.wait(move.id).outcome == "failed"
 
 
+def test_a_retry_waits_for_a_certificate_that_is_in_date(rig, b):
+    (a := host_with_a_clock(rig, "a")).start()
+    with Staged(rig, a, b) as move:
+        move.reach("given-up")
+        move.leaving.process.kill(), move.arriving.process.kill(), move.go_on()
+        a.wait(move.id, lambda now: "retry" in now.waiting_for)
+        a.step_clock(EXPIRED)
+        move.vm.expect(b), a.retry(move.id)
+        assert not a.wait(move.id, lambda now: now.outcome or "expired" in now.waiting_for).outcome
+        a.mend_clock()
+        assert a.wait(move.id).outcome == "completed"
+
+
 @pytest.mark.parametrize("renews, steps", ["ab", "ba"])
 @pytest.mark.parametrize("days", [EXPIRED, NOT_YET_VALID])
 def test_a_lane_connects_again_after_a_renewal_and_a_step_of_the_clock(rig, renews, steps, days):
