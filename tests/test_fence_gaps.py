@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 import test_qemu_fence_stops
@@ -21,7 +22,7 @@ from test_fence_waits import await_hang
 from test_qemu_fence import loaded
 from test_qemu_fence_boots import create
 from test_qemu_fence_stops import stopped
-from test_second_attempt import await_the_news, kill
+from test_second_attempt import await_the_news, kill, take_back
 from wire import Stage
 
 pytestmark = pytest.mark.heavy
@@ -161,6 +162,26 @@ def test_nor_one_on_another_host(rig, a, b):
     completes = retry_after_a_death_at_the_mark(rig, a, b, rig.host("c"))
     with the_known_issue():
         assert completes
+
+
+@known_issue("a host that loses power between its mark and the guest's start leaves no proof")
+def test_nor_does_a_host_that_loses_power_there_bar_a_take_back(rig):
+    rig.config |= {"migration.peer_timeout": "8s"}
+    a, b = rig.host("a"), rig.host("b")
+    options = "-drive", f"file={create(image := rig.directory / 'disk')},if=virtio"
+    switch = on_storage(rig, image, b, "slow to flush")
+    with loaded(rig, a, b, QEMU, options) as (leaving, arriving, move, relay):
+        before = leaving.count()
+        switch.touch()
+        relay.let_hear(source=Stage.PAUSED, destination=Stage.LOST)
+        await_hang(switch)
+        b.kill(), end(arriving)
+        take_back(SimpleNamespace(a=a, id=move))
+        wait_until(
+            lambda: "is stale" in leaving.log.read_text() or leaving.count() != before, "a try"
+        )
+        with the_known_issue():
+            assert leaving.count() != before
 
 
 @known_issue("a VMM with a manager attaches only once its guest runs")
