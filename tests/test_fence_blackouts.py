@@ -1,5 +1,6 @@
-"""A boot that comes in a blackout, on a host that the VM never left, gives the move time to end."""
+"""A boot that comes while nobody has the lock gives the VM's holder time to take it."""
 
+import os
 import signal
 
 import pytest
@@ -12,6 +13,7 @@ from staging import SMALL, Staged
 from support import is_stopped
 from test_fence import end
 from test_fence_changes import drive
+from test_fence_locks import await_lock, drop_lock
 from test_qemu_fence import loaded
 from test_qemu_fence_boots import create
 
@@ -31,7 +33,7 @@ def await_its_wait(host, process):
     assert not host.vms()
 
 
-def test_on_the_c_api(rig, storage, a, b, c):
+def test_in_a_blackout_on_the_c_api(rig, storage, a, b, c):
     with Staged(rig, a, b) as move:
         move.reach("loaded")
         boot = rig.vm(SMALL, name=move.vm.name).spawn(c)
@@ -42,7 +44,7 @@ def test_on_the_c_api(rig, storage, a, b, c):
             boot.wait("ready")
 
 
-def test_of_qemu(rig, a, b, c):
+def test_in_one_of_qemu(rig, a, b, c):
     options = drive(create(rig.directory / "disk.qcow2"))
     end(earlier := Counting(rig, c, QEMU, *options))
     wait_until(lambda: not c.vms(), "its exit")
@@ -53,3 +55,17 @@ def test_of_qemu(rig, a, b, c):
     boot.signal(signal.SIGCONT)
     assert boot.wait() == 5
     arriving.await_counting()
+
+
+def test_when_the_storage_has_just_dropped_it(rig, storage, a, c):
+    first = (vm := rig.vm(SMALL)).boot(a)
+    first.process.signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, first.process.pid, os.WSTOPPED | os.WNOWAIT)
+    drop_lock(first, path := next(storage.iterdir()))
+    boot = rig.vm(SMALL, name=vm.name).spawn(c)
+    await_its_wait(c, boot.process)
+    first.process.signal(signal.SIGCONT)
+    await_lock(path)
+    boot.process.signal(signal.SIGCONT)
+    with pytest.raises(RigError, match="another VMM has locked"):
+        boot.wait("ready")

@@ -12,6 +12,6 @@ Found by an independent tester's random histories. A fenced VM had left a host w
 
 **What was weighed.** A paused VMM could reserve the VM, as it does a qcow2 with lazy refcounts. But the last release lets a boot win over a move that is stuck, and failover software counts on that.
 
-**What is left.** So a boot still wins over a blackout that lasts longer, as in a cut. By reading, it also does between libvirt's resume and its `cont`, where only a directory guards the disks.
+**What is left.** So a boot still wins over a blackout that lasts longer, as in a cut.
 
 **Tests.** [test_fence_blackouts.py](../../../tests/test_fence_blackouts.py), `test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move` in [test_departures.py](../../../tests/test_departures.py), and `test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save` in [test_fence_changes.py](../../../tests/test_fence_changes.py).

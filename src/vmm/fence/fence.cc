@@ -112,22 +112,27 @@ void Fence::update_reservations() {
 }
 
 Result<> Fence::take_to_boot() {
-  for (;; std::this_thread::sleep_for(kPatienceForBlackout)) {
+  for (;; std::this_thread::sleep_for(kPatienceForHolder)) {
     PF_TRY(take());
-    if (!has_met_new_pause()) return {};
+    if (!has_met_new_holder()) return {};
     let_go();
   }
 }
 
 // The lower half of a pause's number is its move's, and so the same at each place.
-bool Fence::has_met_new_pause() {
+bool Fence::has_met_new_holder() {
   ScopedLock lock(mutex_);
-  const size_t known = met_pauses_.size();
+  const size_t known = met_holders_.size();
   for (const Place& place : places_) {
     if (const Mark::Entry* pause = place.last_seen.find_pause(vm_))
-      met_pauses_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
+      met_holders_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
+    // QEMU's own locks on an image are never taken again.
+    if (place.file.kind() != Kind::kOwnFile && image_locks_ != ImageLocks::kOurs) continue;
+    const Mark copies = place.last_seen.only_copies();
+    const Mark::Entry* last = copies.latest(vm_);
+    if (last != nullptr && last->is_stale == 0) met_holders_.insert(last->copy.number);
   }
-  return met_pauses_.size() > known;
+  return met_holders_.size() > known;
 }
 
 Result<> Fence::take_image(const std::string& image) {

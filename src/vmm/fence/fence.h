@@ -41,8 +41,9 @@ class Fence {
   // it stands still, from its next step on. The second is such a step.
   void set_fragile(bool are_fragile) { has_fragile_disks_ = are_fragile; }
   void update_reservations();
-  // take() for a boot. Nobody has the lock in a blackout, so a move first gets this long to end.
-  static constexpr Duration kPatienceForBlackout = 3s;
+  // take() for a boot. Nobody has the lock in a blackout, or once the storage has dropped it. So
+  // a copy that the mark calls fresh first gets this long to take it, which is more than a renewal.
+  static constexpr Duration kPatienceForHolder = 3s;
   Result<> take_to_boot();
   // The same before it opens that image, or any if this is empty. It also fails if they are
   // reserved.
@@ -163,7 +164,7 @@ class Fence {
   Result<> refuse_as_locked(const Place& place) const;
 
   Result<> take_image(const std::string& image);
-  bool has_met_new_pause();
+  bool has_met_new_holder();
   Result<> try_to_take();
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
   std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
@@ -190,7 +191,7 @@ class Fence {
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
-  std::set<uint64_t> met_pauses_ PF_GUARDED_BY(mutex_);
+  std::set<uint64_t> met_holders_ PF_GUARDED_BY(mutex_);
   bool came_unnamed_ PF_GUARDED_BY(mutex_) = false;  // No mark had the state that was loaded.
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
