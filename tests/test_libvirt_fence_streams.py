@@ -119,7 +119,7 @@ def test_nor_does_a_move_make_it_fresh(rig):
     assert "this copy is stale" in vm.here.domain_log("db1")
 
 
-def test_a_restored_domain_does_not_outdate_itself_by_a_write(rig):
+def restored_and_kept_by_a_failed_move(rig):
     (shared := (cloud := Cloud(rig)).storage / "shared").write_bytes(bytes(1 << 20))
     shared.chmod(0o666)
     disk = f"<disk><driver type='raw' cache='none'/><source file='{shared}'/>"
@@ -134,8 +134,20 @@ def test_a_restored_domain_does_not_outdate_itself_by_a_write(rig):
     vm.there.signal_libvirtd(signal.SIGCONT)
     move.fail()
     wait_until(lambda: "the domain stays here" in vm.here.domain_log("db1"), "the ending")
+    return vm
+
+
+def test_a_restored_domain_does_not_outdate_itself_by_a_write(rig):
+    vm = restored_and_kept_by_a_failed_move(rig)
     vm.here.virsh("blockresize", "db1", "vda", "1G")
     vm.here.virsh("resume", "db1")
+
+
+def test_but_its_run_outdates_the_file_that_it_came_from(rig):
+    vm = restored_and_kept_by_a_failed_move(rig)
+    vm.here.virsh("resume", "db1")
+    vm.here.virsh("destroy", "db1")
+    assert is_refused(lambda: vm.here.virsh("restore", "--running", vm.cloud.storage / "saved"))
 
 
 def test_a_snapshot_of_a_suspended_domain_outlasts_a_boot_on_its_overlay(rig):

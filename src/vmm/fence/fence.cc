@@ -362,10 +362,13 @@ void Fence::handle_arrival() {
   name_copy_where_missing();
 }
 
-// A host whose fence fails must still be able to save its guests.
 void Fence::note_stream(std::span<const std::byte> name) {
   ScopedLock lock(mutex_);
-  const uint64_t digest = stream_ = digest_of(name);
+  add_stream(stream_ = digest_of(name));
+}
+
+// A host whose fence fails must still be able to save its guests.
+void Fence::add_stream(uint64_t digest) {
   std::ignore = at_each_place([&](Place& place) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       if (mark.find_fresh(vm_, digest) != nullptr) return;
@@ -380,8 +383,8 @@ void Fence::renew_stream(std::span<const std::byte> name) {
   auto has_it = [&](const Place& place) {
     return place.last_seen.find(vm_, {.digest = digest_of(name)}) != nullptr;
   };
-  if (ScopedLock lock(mutex_); std::ranges::none_of(places_, has_it)) return;
-  note_stream(name);
+  ScopedLock lock(mutex_);
+  if (std::ranges::any_of(places_, has_it)) add_stream(digest_of(name));
 }
 
 void Fence::forget_stream() {

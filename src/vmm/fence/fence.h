@@ -71,7 +71,7 @@ class Fence {
   // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
   void note_stream(std::span<const std::byte> name);
   void forget_stream();
-  // note_stream(), if a mark has that name. Call it once this copy has proved fresh.
+  // Makes that name fresh again, if a mark has it. Call it once this copy has proved fresh.
   void renew_stream(std::span<const std::byte> name);
   // Makes this copy stale if the stream is that it came by. It does nothing after expect().
   Result<> follow_stream(std::span<const std::byte> name);
@@ -172,6 +172,7 @@ class Fence {
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
+  void add_stream(uint64_t digest) PF_REQUIRES(mutex_);
   void name_copy_where_missing() PF_REQUIRES(mutex_);
   bool holds(const Place& place) const PF_REQUIRES(mutex_);
   void unlock_unheld() PF_REQUIRES(mutex_);
