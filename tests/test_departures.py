@@ -510,11 +510,15 @@ def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     assert_is_no_second_copy(rig, trip, a)
 
 
-@known_issue("an old copy of an image passes for one that has seen the last run")
-def test_nor_on_an_old_copy_of_its_image(rig, monkeypatch):
+@pytest.mark.parametrize(
+    "route",
+    ["a", pytest.param("ba", marks=known_issue("an image that has seen any move passes"))],
+)
+def test_nor_on_a_former_image(rig, monkeypatch, route):
     (image := rig.directory / "disk").touch()
     monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(image))
-    trip, b = Trip(rig, a := rig.host("a")), rig.host("b")
+    a, b = rig.host("a"), rig.host("b")
+    trip = Trip(rig, *({"a": a, "b": b}[name] for name in route))
     shutil.copy2(image, old := rig.directory / "old")
     moved(trip.vm, a, b)
     await_no_notice(a)

@@ -12,7 +12,7 @@ Found by two independent testers of [the record of a departure](../../decisions/
 
 **The third,** for two finds of that fix's tester. Any old mark with a run in it passed, as one below the mount point. It now has to have a saved state of the record's own move, or one of the last release's library, which names none. And a VM that was moved while stopped leaves its saved state fresh, so its failover needed an operator's word. A QEMU that gets the VM and does not start it now adds an entry that says so, and makes nothing stale.
 
-**Two bugs in that,** which its tester found. An image that a snapshot or a mirror has made since names no earlier move, so a sound failover was refused. Only the directory's mark has to name it now, and an old copy of an image below a mount point passes as before. And a full mark dropped the entry of a stopped arrival first, and now keeps the latest.
+**Two bugs in that,** which its tester found. An image that a snapshot or a mirror has made since names no earlier move, so a sound failover was refused. Only the directory's mark has to name it now. At first any run on an image counted, and the tester then booted the image that a mirror had left behind. So an image has to have seen some move. One that the VM got after its last move needs an operator's word while a host is silent, and a former one that has seen a move still passes: no mark tells which of two moves came first. And a full mark dropped the entry of a stopped arrival first, and now keeps the latest.
 
 **A wrong guess.** That the destination had to tell the source, for which the wire has no field.
 

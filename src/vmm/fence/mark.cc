@@ -147,9 +147,9 @@ bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
 // The library of 17adea34 names no moves.
 bool Mark::shows_last_run(uint32_t vm, std::optional<uint64_t> move) const {
   auto is_witness = [&](const Entry& one) {
-    return one.vm == vm && (!move || (is_saved(one) && (one.is_of(*move) || serial_of(one) == 0)));
+    return one.vm == vm && is_saved(one) && (!move || one.is_of(*move) || serial_of(one) == 0);
   };
-  return find_pause(vm) == nullptr && std::ranges::any_of(only_copies().entries_, is_witness);
+  return find_pause(vm) == nullptr && std::ranges::any_of(entries_, is_witness);
 }
 
 bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {

@@ -77,8 +77,7 @@ class Mark {
   bool shows_run_since(uint32_t vm, const Mark& earlier) const;
   // Whether note_time_of_save() has been told of a later time.
   bool shows_save_since(uint32_t vm, uint64_t unix_ms) const;
-  // Whether the VMM that has had the VM last keeps this mark. It must also have seen the VM leave
-  // by `move`, if that is given.
+  // Whether it has seen that move, or any if none is given, and the VM's last VMM keeps this mark.
   bool shows_last_run(uint32_t vm, std::optional<uint64_t> move) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
   bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
