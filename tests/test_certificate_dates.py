@@ -71,6 +71,7 @@ def test_a_certificate_that_is_out_of_date_is_good_only_for_its_own_move(rig):
     for other in (hello._replace(id=8), *calls):
         refusal = Lane.dial(b, certificate, other).receive()
         assert isinstance(refusal, Reject) and b"out of date" in refusal.reason
+        assert refusal.for_good == (other.id == 8), "only a new move is refused for good"
     assert Lane.dial(b, namesake, hello).receive() is None
     assert len(b.migrations()) == 1
 

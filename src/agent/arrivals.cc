@@ -92,7 +92,10 @@ std::optional<wire::Frame> Arrivals::rejoin(Greeted& greeted, const PeerChain& c
       return std::nullopt;
     }
   }
-  return reject(false,
+  // Any other call may be for a VM that has nowhere else to go, and is worth making again.
+  const bool is_first_attempt = hello.purpose == wire::Purpose::kLane && hello.may_begin &&
+                                hello.attempt == AttemptId{} && !hello.after;
+  return reject(is_first_attempt,
                 "this host's certificate is out of date there; check both hosts' clocks, and renew "
                 "it with `pageferry certs`");
 }

@@ -26,7 +26,7 @@ Signatures, names and revocations are checked as before. So nobody can do more t
 The last does trust one more certificate. But the CA has signed it for that host, it is not revoked, and it is either less out of date than the one that is forgiven, or will be good later anyway.
 An older certificate of that name, as a thief might have, is still refused. To show the old certificate again would do only for a source: a destination shows its own before it knows the move.
 
-**A bug of that fix.** A `retry` keeps its move's id, so a source sent it to a destination whose certificate had expired. An independent tester found that. A source now forgives dates only once an attempt has begun.
+**A bug of that fix.** A `retry` keeps its move's id, so a source sent it to a destination whose certificate had expired. An independent tester found that. A source now forgives dates only once an attempt has begun. And a new move from a known peer was refused only after `migration.peer_timeout`, where now it is at once.
 
 **Limits.** The last release's agent checks dates as before. A `retry`, a debrief and the calls after a move's end need certificates that are in date. A renewal does not count if its CA expires first.
 
