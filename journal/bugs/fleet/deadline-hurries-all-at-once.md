@@ -8,7 +8,7 @@ Found by reading, and then shown.
 
 **Cause.** A deadline at risk changed how moves start, but not how many.
 
-**Fix.** No more start while two that get on are under way, and hold 10 s of the link's time between them. Small VMs still go together, since setting a move up takes longer than sending it. At first anybody's moves counted, and a tester held a drain up with two that were capped by hand.
+**Fix.** No more start while two that get on are under way, and hold 10 s of the link's time between them. Small VMs still go together, since setting a move up takes longer than sending it. At first capped moves and those of others counted too, and a tester held a drain up with two that were capped by hand.
 With eight VMs of 16 MiB at 24 Mbit, in three runs, the drain took 46 to 47 s against 46, and its VMs spent 89 to 90 s in postcopy against 351 to 358.
 Busy guests took 15 to 43 s against 7 to 11: the lab's cap does not bind faults, and fewer guests fault at once.
 
