@@ -348,3 +348,25 @@ def test_a_hosts_own_copy_of_such_a_volume_is_still_compared(rig, a, b):
     assert_stays(a, b, leaving, NO_COPY)
     os.utime(shutil.copy(volume, own), (1, 1))
     assert_moves(a, b, arriving)
+
+
+@known_issue("a shareable volume is compared only by its samples")
+def test_also_between_its_samples(rig, a, b):
+    (volume := rig.directory / "volume").write_bytes(b"Z" * (16 << 20))
+    with open(own := shutil.copy(volume, rig.directory / "own"), "r+b") as file:
+        file.seek(100 << 10)
+        file.write(b"Y")
+    pair(rig, a, b, QEMU, reader_of(volume), reader_of(own))
+    outcome = a.wait(a.migrate("db1", b).id).outcome
+    with the_known_issue():
+        assert outcome == "failed"
+
+
+@known_issue("the data of a qcow2 with zstd is not read")
+def test_a_vm_moves_onto_a_base_with_the_same_data_in_a_rare_format(rig, a, b):
+    top, other = overlay(rig, base := large_base(rig)), rig.directory / "other"
+    run(*REMAKES["compressed"], "-o", "compression_type=zstd", base, other)
+    pair(rig, a, b, QEMU, drive(top), on_base(top, other))
+    outcome = a.wait(a.migrate("db1", b).id).outcome
+    with the_known_issue():
+        assert outcome == "completed"
