@@ -280,6 +280,24 @@ def test_a_backup_that_was_tried_out_can_be_plugged_in(rig, a):
     vm.await_counting()
 
 
+def test_nor_does_one_that_is_copied_in_place_stop_the_guest(rig, a):
+    data, backup = rig.directory / "data", rig.directory / "backup"
+    data.write_bytes(bytes(1 << 20))
+    (vm := Counting(rig, a, QEMU, "-device", "qemu-xhci")).await_counting()
+
+    def plug(name):
+        assert "OK" in vm.human(f"drive_add 0 file={data},format=raw,if=none,id={name}")
+        vm.monitor.execute("device_add", {"driver": "usb-storage", "drive": name, "id": name})
+
+    plug("first")
+    subprocess.run(["cp", "-a", data, backup], check=True)
+    boot_and_shut_down(rig, QEMU, ["-drive", f"file={backup},format=raw,if=virtio"])
+    assert vm.human("drive_del first") == ""
+    subprocess.run(["cp", "-a", backup, data], check=True)
+    plug("second")
+    assert not happens(lambda: vm.status() != "running", 3)
+
+
 @pytest.mark.parametrize("home", ["directory", "image"])
 def test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save(rig, monkeypatch, image, home):
     (fence := rig.directory / "fence").mkdir()

@@ -16,10 +16,11 @@ from released import taken_from
 from rig import wait_until
 from shims import c_vmm
 from staging import SMALL
+from test_boot_guard import await_no_notice
 from test_fence import end, moved, on_storage, why_no_fence
 from test_fence_locks import boot_while_the_lock_is_gone, is_refused, lock_all
 from test_fence_waits import await_hang
-from test_qemu_fence import loaded
+from test_qemu_fence import loaded, move_on
 from test_qemu_fence_boots import create
 from test_qemu_fence_stops import stopped
 from test_second_attempt import await_the_news, kill, take_back
@@ -212,3 +213,16 @@ def test_of_two_copies_beside_a_reader_only_one_starts(rig, a, b, directory):
         refused = is_refused(lambda: second.monitor.execute("cont"))
         switch.unlink()
         assert refused or slow.result()
+
+
+def test_a_vm_that_came_without_a_mark_is_fenced_by_a_disk_that_it_gets(rig, a, b):
+    bus, image = ("-device", "virtio-scsi-pci"), create(rig.directory / "disk")
+    disk = *bus, "-drive", f"file={image},if=none,id=d", "-device", "scsi-hd,drive=d,id=data"
+    Counting(rig, a, QEMU, *bus).await_counting()
+    (vm := move_on(rig, a, b, QEMU, bus)).await_counting()
+    wait_until(lambda: "OK" in vm.human(f"drive_add 0 file={image},if=none,id=d"), "the monitor")
+    vm.monitor.execute("device_add", {"driver": "scsi-hd", "drive": "d", "id": "data"})
+    (vm := move_on(rig, b, c := rig.host("c"), QEMU, disk)).await_counting()
+    await_no_notice(b)
+    c.kill(), end(vm)
+    Counting(rig, b, QEMU, *disk).await_counting()

@@ -10,6 +10,7 @@ Found by an independent tester. After a restart of a GlusterFS server, or a cut 
 The old descriptor is tried first, since to close one drops the `lockf()` locks that a VMM has on that image.
 
 **The second fix.** Where QEMU's own locks were dropped, both guests ran for good. Those cannot be renewed, and to hold ours beside them would keep an unplugged image open. So QEMU now reads each image's mark every 2 s, by its path. Only if that shows a later run does it list its disks, look again, and stop its guest. That costs a thread in every QEMU with a disk.
+A tester then had a sound guest stopped by the mark of a backup that was copied in place. So it now also has to find its own lock gone.
 
 **The third.** A supervisor that kept trying was always quicker than the renewal. So a boot that finds no lock, but a fresh copy in the mark, lets go and gives that copy 3 s. With a boot every 100 ms across a restart of a GlusterFS server, a second guest ran in 4 of 4 trials before, and in 0 of 8 after.
 To spare a boot after a clean shutdown, a VMM would have to write the mark as it exits, and so wait for storage that hangs.

@@ -8,6 +8,7 @@ Found by reading, and then shown. Each host had a directory of its own, as witho
 
 **Fix.** A source names its state in every mark that it has. So a destination that finds it in none says that its last host shares no mark with it.
 This had once been rejected, since each block migration would say so. But there it is true.
+A new image ends that verdict, since it may be shared. At first it did not, and a tester's failover needed an operator's word.
 
 **What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host. A boot on a host that the VM has left [finds out for itself](unfenced-vm-is-recorded-as-fenced.md).
 

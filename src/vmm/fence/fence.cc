@@ -98,6 +98,7 @@ void Fence::set_disks(const std::vector<std::string>& paths,
       const WholeLock seen =
           image_locks_ == ImageLocks::kOurs ? file.find_whole_lock(vm_) : WholeLock();
       places_.push_back({std::move(file), OwnEntry(vm_, seen)});
+      if (kind == Kind::kImage) came_unnamed_ = false;  // This one may be shared.
     }
   }
   for (Place& place : places_) {
@@ -471,7 +472,8 @@ Result<> Fence::renew() {
     if (is_open_below && place.file.kind() == Kind::kBackingImage) {
       std::ignore = look_below(place);
     } else if (is_suspected && place.file.kind() == Kind::kImage) {
-      std::ignore = look_at(place);
+      // Under that lock nothing else has run, and the mark has come with a backup.
+      if (place.file.lacks_own_qemus_lock()) std::ignore = look_at(place);
     } else if (holds(place)) {
       place.file.doubt();
       if (Result<> noted = note_run_at(place); !noted) place.note(noted);

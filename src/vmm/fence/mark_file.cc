@@ -134,6 +134,12 @@ bool MarkFile::finds_qemus_locks() const {
   return opened && opened->is_guarded_by_qemu();
 }
 
+bool MarkFile::lacks_own_qemus_lock() const {
+  const Result<MarkFile> opened = open();
+  return opened && (!find_lock(opened->file_, kQemusWriteByte) ||
+                    is_own_lock(opened->file_, kQemusWriteByte) == false);
+}
+
 // VMs may share an image.
 off_t MarkFile::reserved_byte(uint32_t vm) const {
   return kReservationsByte - (kind_ == Kind::kOwnFile ? 0 : vm);

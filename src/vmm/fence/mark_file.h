@@ -42,6 +42,8 @@ class MarkFile {
 
   // As is_guarded_by_qemu(), without the VM's lock.
   bool finds_qemus_locks() const;
+  // Whether it is known that this process's QEMU has no lock on it for writing.
+  bool lacks_own_qemus_lock() const;
 
   // Takes a shared lock that only is_reserved() heeds. It lasts as long as the descriptor, which is
   // empty if that has failed.
