@@ -108,3 +108,12 @@ def test_a_suspended_domain_needs_no_dirty_log(cloud):
     alpha.virsh("suspend", "db1")
     (move := Move(domain, alpha, beta)).succeed()
     assert move.by_pageferry().tracking == "comparing" and beta.state("db1").startswith("paused")
+
+
+@known_issue("only a `stop` tells the adapter that a domain is suspended")
+def test_nor_does_one_that_has_arrived_paused(cloud):
+    test_a_suspended_domain_needs_no_dirty_log(cloud)
+    alpha, beta = cloud.members
+    Move(cloud.domains[0], beta, alpha).process.wait()
+    with the_known_issue():
+        assert "only with --postcopy" not in beta.domain_log("db1")

@@ -1,5 +1,8 @@
 """A domain has not moved until its destination has passed the fence."""
 
+import os
+import signal
+
 import pytest
 from fleets import happens
 from libvirt import Cloud, LoadedDomain, Move
@@ -21,7 +24,7 @@ def assert_keeps_its_checkpoint(host):
     assert "inconsistent" not in bitmap and bitmap["count"] == 64 << 10
 
 
-@pytest.mark.parametrize("then", ["it is flushed", "QEMU is killed"])
+@pytest.mark.parametrize("then", ["it is flushed", "QEMU is killed", "QEMU is told to exit"])
 def test_a_move_waits_for_the_flush_of_the_mark(rig, then):
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
     data = create(cloud.storage / "data")
@@ -50,6 +53,13 @@ def test_a_move_waits_for_the_flush_of_the_mark(rig, then):
         assert alpha.agent.wait(id, lambda now: now.outcome or now.reason).outcome != "completed"
         assert beta.agent.wait(id).outcome == "failed" and alpha.qemu("db1")
         switch.unlink()
+        assert_keeps_its_checkpoint(alpha)
+    elif then == "QEMU is told to exit":
+        os.kill(beta.qemu("db1"), signal.SIGTERM)
+        wait_until(lambda: "terminating on signal" in beta.domain_log("db1"), "QEMU to hear it")
+        assert not happens(lambda: beta.agent.status(id).outcome == "completed", 1)
+        switch.unlink()
+        assert alpha.agent.wait(id).outcome == "failed"
         assert_keeps_its_checkpoint(alpha)
     else:
         switch.unlink()

@@ -24,6 +24,7 @@ class RunState {
   void on_shutdown(std::function<void(bool)> call);
   // Whether that was the cause of the latest such call. This needs the big lock.
   bool has_guest_powered_off() const { return has_guest_powered_off_; }
+  bool is_shut_down() const { return is_shut_down_; }
   bool is_running() const { return is_running_; }
 
   // When its vCPUs last stopped, which is before QEMU drains and flushes its disks.
@@ -71,7 +72,7 @@ class RunState {
   Notifier migration_step_;
   std::atomic<bool> expects_saver_ = false;
   std::atomic<bool> has_saver_ = false;
-  bool is_shut_down_ = false;  // Under the big lock.
+  std::atomic<bool> is_shut_down_ = false;  // Changed under the big lock.
   bool has_guest_powered_off_ = false;
   std::atomic<bool> is_running_ = false;
   std::atomic<Instant> stopped_at_;
