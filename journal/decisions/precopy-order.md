@@ -106,3 +106,10 @@ sweep, since sending them first left no less" took it out.
 - Memory that vCPUs only read is invisible. A log that queries read can be left for postcopy.
 - In a lap with room on the link, passes follow each other without a rest: over a thousand in 5 s.
 - A fixed number of passes turns all of this off.
+
+## As built
+| the writers | what is set aside |
+| --- | --- |
+| cycle, slower than the link, through pages of up to 2 MiB that no other vCPU writes, in at most a quarter of the VM, and the link has no room for both them and the rest | Is left for postcopy, and read ahead of |
+| otherwise, take under half of the link | Goes back into the passes |
+| take more | Is sent in one lap, after the rest. The pause follows, unless the link can keep up with all writers |

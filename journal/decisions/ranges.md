@@ -65,3 +65,11 @@ We turned five of the changes off one at a time, three runs each: the bound on u
 Sealing visited every run of settled chunks in a page for each chunk that arrived, and a page of 1 GiB has thousands. It now stops at the first gap.
 In three more runs each, three of the six void, the p50 was then 39 to 45 ms against 34 to 47. **But the slowest fault is still worse**: 461 to 492 ms against 379 to 404.
 Postcopy takes 0.49 s where it took 0.40, with the link 76 to 80% busy against 81 to 83. So about a sixth more is sent after the pause, and we have not traced why.
+
+## As built
+- A scan hands the core a list of the chunks that were written. The core keeps blocks in `BlockSet`s, which pass over 64 clean or settled chunks in one step.
+- A `CleanRange` says that up to 8 GiB are clean, but for some chunks. Both sides settle it, and the destination seals it, a word of bits at a time.
+- Mapping takes half a microsecond for each page, so a lane maps only those of a range that vCPUs wait for, and the task thread maps the others.
+  If the pause has waited for the rest of memory, each sealed run of at least a 256th of the VM is *opened* instead, just before the VM resumes.
+
+Small pages have a seal for each block, so their ranges are of 1 GiB, and are sealed chunk by chunk.

@@ -25,3 +25,4 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.
 - [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
 - [cost-of-the-cures](cost-of-the-cures.md): what the cures of the bugs cost in time.
+- [leads-of-the-last-testers](leads-of-the-last-testers.md): what they saw, and nobody followed up.

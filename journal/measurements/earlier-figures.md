@@ -174,3 +174,10 @@ These are single runs of `./dev trial` on commit 7a4cdc0, on the same kind of ma
 - **A link of 0.4 Gbit that is taken for 25.** No lane reconnected, and the link was 98.8% busy. Bulk ahead
   reached 4,906 KiB in the first second and 170 KiB after it. The slowest fault took 118 ms, against 49
   with the right rate.
+
+## Against 8d4960d
+In single runs on quieter hosts, some commits before it, these met their musts: shared-link (2.67 ms), stuck-bulk (2.47), noisy-neighbours (3.67),
+lend-storm-2m (4.87) and outrun (1.31 s), but not lend-database-2m (10.1 ms).
+
+- **Worse than [before](#with-whole-pages):** busy-2m's link is 93% busy where it was 97%, and it takes 4.6 and 3.7 cores. lend-database-2m's p99 was 3.4 ms.
+- big-database had a p99 of 2.7, 3.1 and 5.4 ms [before the link's control was replaced](../decisions/precopy-order.md). The cause of this run's 190 ms is not known.

@@ -35,6 +35,7 @@
 | [A rollout went on though a VM had gone with its source](dead-source-pauses-no-rollout.md) | fixed |
 | [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | fixed |
 | [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | fixed |
+| [A domain that was shut down before its move began "may have been lost"](domain-ended-before-its-move-began.md) | fixed |
 | [`drain` exited with 0 on a report that was older than the command](drain-answers-from-an-old-report.md) | fixed |
 | [A drain succeeded on a report that had been held up](drain-believes-a-late-report.md) | fixed |
 | [A drain called a VM lost that had been taken over](drain-keeps-a-loss-that-was-taken-back.md) | fixed |

@@ -5,7 +5,9 @@
 | bug | state |
 | --- | --- |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
+| [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |
 | [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | partly fixed |
+| [A second drain destroyed a paused domain](second-move-aborts-a-paused-domain.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
@@ -24,6 +26,7 @@
 | [A drain's dry run promised a domain that QEMU cannot migrate](dry-run-promised-a-blocked-domain.md) | fixed |
 | [`status` showed an earlier move as the one that QEMU had just made](earlier-move-passed-for-qemus-own.md) | fixed |
 | [pageferry-qemu ran itself for ever](emulator-ran-itself.md) | fixed |
+| [A destination that had been told to exit took the domain with it](exiting-destination-took-the-domain.md) | fixed |
 | [A domain that the agent cannot look at passes for another](failed-look-passed-for-another-domain.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
 | [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |

@@ -4,21 +4,25 @@
 
 | bug | state |
 | --- | --- |
+| [Without a fence, an operator's false word runs a stale copy](false-word-is-believed.md) | open |
 | [An operator's own command can order postcopy behind a manager's back](own-command-goes-behind-the-manager.md) | open |
+| [A saved domain is refused on disks that were put back with it](restore-on-old-disks-is-refused.md) | open |
 | [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
+| [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
 | [A state that the mark no longer names runs](mark-forgets-a-state.md) | partly fixed |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | partly fixed |
+| [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
-| [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
 | [A supervisor's boot gets into the blackout of a later move](supervisor-takes-the-blackout.md) | partly fixed |
 | [A boot is left to a fence that cannot refuse it](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
+| [A fence that the hosts do not share is listed as one](unshared-fence-passes-for-one.md) | partly fixed |
 | [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | partly fixed |
 | [A paused copy runs on a disk that was written without a mark](writer-leaves-no-mark.md) | partly fixed |
 | [A restart of the source's agent failed a managed move, saying that the VMM had no dirty log](a-restart-said-that-the-vmm-had-no-log.md) | fixed |
@@ -55,7 +59,6 @@
 | [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | fixed |
 | [A source that could not resume its VM forgets where it may be](failed-move-forgets-a-take-over.md) | fixed |
 | [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
-| [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | fixed |
 | [A copy that the fence has refused runs at a later try](fence-forgets-a-refusal.md) | fixed |
 | [The fence locks out a VMM that locks its whole image](fence-locks-out-its-vmm.md) | fixed |
 | [After a snapshot or a mirror, the fence asks only the former image](fence-stays-on-the-former-image.md) | fixed |
@@ -99,8 +102,8 @@
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
 | [Storage that was read-only for a moment bars every later move](read-only-spell-bars-every-move.md) | fixed |
 | [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
-| [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
+| [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
 | [A `take-back` that the fence refused lost the VM](refused-take-back-loses-the-vm.md) | fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |

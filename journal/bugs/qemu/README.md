@@ -4,10 +4,10 @@
 
 | bug | state |
 | --- | --- |
+| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
-| [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |

@@ -4,9 +4,7 @@
 
 | bug | state |
 | --- | --- |
-| [No alert fired for a VM that its move left paused](no-alert-for-a-vm-left-paused.md) | partly fixed |
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
-| [One move has several blackouts](one-move-has-several-blackouts.md) | partly fixed |
 | [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | partly fixed |
 | [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | partly fixed |
 | [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
@@ -43,9 +41,11 @@
 | [A host with a long history forgot its newest moves](full-history-forgets-the-newest.md) | fixed |
 | [`pageferry_migrations_total` counts a move twice, or never](move-counts-twice-or-never.md) | fixed |
 | [`PageferryCellWithoutPlanner` was silent when all planners were down](no-alert-for-a-cell-of-dead-planners.md) | fixed |
+| [No alert fired for a VM that its move left paused](no-alert-for-a-vm-left-paused.md) | fixed |
 | [No alert fired for a domain that QEMU's own migration froze or lost](no-alert-for-qemus-own-moves.md) | fixed |
 | [An old disk called a running VM STILL PAUSED, for good](old-disk-called-a-running-vm-paused.md) | fixed |
 | [Only one end of a move that stood still said what it waited for](one-end-did-not-say-what-it-waited-for.md) | fixed |
+| [One move has several blackouts](one-move-has-several-blackouts.md) | fixed |
 | [An ordered move fell back from `precopy` to `prepare`](ordered-move-fell-back-to-prepare.md) | fixed |
 | [A host that was drained in time was overdue once it was powered off](overdue-after-the-fact.md) | fixed |
 | [A failed offer with postcopy left libvirt a job that never ended](postcopy-told-too-early.md) | fixed |

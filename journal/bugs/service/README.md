@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | partly fixed |
 | [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | partly fixed |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
@@ -17,7 +18,6 @@
 | [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | fixed |
 | [A cancel during the launch left a named file's huge pages reserved](cancelled-launch-keeps-huge-pages.md) | fixed |
 | [`check` said "ready" where no domain could attach](check-did-not-try-qemu.md) | fixed |
-| [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
 | [An edited `move-domain` stopped the upgrade](edited-move-domain-stopped-an-upgrade.md) | fixed |
