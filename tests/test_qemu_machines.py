@@ -22,9 +22,19 @@ UPGRADES = [
 LACK = "would lack avx2, bmi1, which"
 
 
+def verdict(a, b):
+    """The first dry run that does not wait for a base to be read."""
+
+    def ask():
+        forecast = a.dry_run("db1", b)
+        return "has yet to finish reading the base" not in str(forecast.obstacles) and forecast
+
+    return wait_until(ask, "the bases to be read")
+
+
 def assert_stays(a, b, leaving, why):
     """The dry run names the obstacle, and the move does before it has sent anything."""
-    forecast = a.dry_run("db1", b)
+    forecast = verdict(a, b)
     assert not forecast.fits and why in forecast.obstacles[0]
     a.migrate("db1", b)
     migration = a.wait("db1")
@@ -34,7 +44,7 @@ def assert_stays(a, b, leaving, why):
 
 
 def assert_moves(a, b, arriving):
-    assert a.dry_run("db1", b).fits
+    assert verdict(a, b).fits
     a.migrate("db1", b)
     migration = a.wait("db1")
     assert (migration.outcome, migration.reason) == ("completed", "")

@@ -75,3 +75,16 @@ The same method. Since b6700620 each local base is watched in the pause, QEMU ke
 | A domain | 66.8, 59.6, 61.7 | 76.6 | 65.9, 66.3, 68.4 | 79.5 |
 
 By the medians, all cures together cost 5 ms, 7 on a base, 2 under KVM and 5 for a domain. The last two are within the release's range. A domain with checkpoints, UEFI and network storage were not timed.
+
+## On 691c6131
+Since c799dd65 a destination starts the fence's thread in the blackout for any writable disk. This machine was noisier: its cores waited 6 to 47 s for their host in each run.
+
+| VM | 17adea34 | worst | 691c6131 | worst |
+| --- | --- | --- | --- | --- |
+| QEMU, 4 vCPUs under TCG | 24.4, 21.3, 19.7 | 31.8 | 30.4, 25.9, 28.7 | 35.4 |
+| The same with a qcow2 | 27.3, 27.7, 25.6 | 38.0 | 34.1, 31.0, 42.3 | 44.7 |
+| The same on a base | 27.5, 28.2, 26.9 | 34.7 | 36.3, 33.2, 36.3 | 39.9 |
+| QEMU, 64 vCPUs under KVM, with a qcow2 | 90.4, 87.7, 76.4 | 182.9 | 92.6, 84.7, 86.0 | 117.9 |
+| A domain | 75.8, 69.7, 72.7 | 87.3 | 104.4, 82.0, 77.3 | 134.1 |
+
+By the medians that is 7 to 9 ms more, and nothing under KVM. The noise hides whether the thread is part of the rise.
