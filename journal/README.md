@@ -62,7 +62,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (131), [libvirt](bugs/libvirt/README.md) (64), [ownership](bugs/ownership/README.md) (144), [qemu](bugs/qemu/README.md) (75), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (24), [transfer](bugs/transfer/README.md) (49).
+All bugs, by area: [fleet](bugs/fleet/README.md) (131), [libvirt](bugs/libvirt/README.md) (64), [ownership](bugs/ownership/README.md) (144), [qemu](bugs/qemu/README.md) (76), [reporting](bugs/reporting/README.md) (66), [security](bugs/security/README.md) (30), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (25), [transfer](bugs/transfer/README.md) (49).
 <!-- to here -->
 
 ## The rest

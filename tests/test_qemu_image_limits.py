@@ -289,6 +289,21 @@ def test_a_dry_run_promises_nothing_of_a_base_that_it_cannot_compare(rig, a, b, 
     wait_until(lambda: NO_COPY in a.dry_run("db1", b).obstacles[0], "the bases to be compared")
 
 
+def test_nor_of_a_replaced_base_that_is_still_being_compared(rig, a, b):
+    top, switch = overlay(rig, base := large_base(rig)), rig.directory / "slow"
+    a.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=switch, HOLD_SURVEY=1)
+    leaving = Counting(rig, a, QEMU, *drive(top))
+    wait_until(lambda: not reads_a_base(leaving), "the base to be read")
+    run("qemu-io", "-c", "write -P 1 1048640k 1", shutil.copy(base, other := rig.directory / "new"))
+    switch.touch()
+    other.replace(base)
+    Counting(rig, b, QEMU, *drive(top), incoming=True)
+    answer = a.dry_run("db1", b)
+    assert not answer.fits and "has yet to finish reading the base" in answer.obstacles[0]
+    switch.unlink()
+    assert_stays(a, b, leaving, REPLACED)
+
+
 def test_a_move_waits_until_its_source_has_read_the_base(rig, b):
     a = rig.host("a", {"migration.peer_timeout": "3s"})
     leaving, arriving, switch = with_an_unread_base(rig, a, b, a)

@@ -23,6 +23,7 @@
 | [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
 | [Two disks changed places in a move](disks-changed-places.md) | fixed |
 | [Disks without ids were compared with each other](disks-without-ids-were-mixed-up.md) | fixed |
+| [A dry run promised a move onto a replaced base](dry-run-promised-a-replaced-base.md) | fixed |
 | [The checksum that an e1000e fills in did not arrive](e1000e-checksums-not-logged.md) | fixed |
 | [An export at a destination that was starting lost flushed writes](early-export-lost-writes.md) | fixed |
 | [A `stop` at a destination that was starting was undone](early-stop-was-undone.md) | fixed |

@@ -9,6 +9,7 @@
 | [No random check troubled the fence, restarted a VMM or powered a guest off](random-checks-missed-the-worst-bugs.md) | partly fixed |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
 | [The workload of chaos was made smaller after a seed had failed](chaos-workload-was-eased.md) | fixed |
+| [A test's dry run came before a base had been read](dry-run-came-before-a-base-was-read.md) | fixed |
 | [The fleet's benchmark paused itself over VMs that had never moved](fleet-benchmark-paused-itself.md) | fixed |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](fleet-chaos-misses-an-ending.md) | fixed |
 | [A test of the chaos's checker held only if its recorded move was quick](forged-record-needed-a-quick-move.md) | fixed |

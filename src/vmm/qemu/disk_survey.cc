@@ -56,7 +56,11 @@ void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
   };
   std::scoped_lock lock(comparing_);
   std::pair both(version_of(opened), version_of(named));
-  if (may_read && !are_equal_.contains(both)) are_equal_[both] = has_same_data();
+  if (may_read && !are_equal_.contains(both)) {
+    being_compared_.store(image.traits.name);
+    are_equal_[both] = has_same_data();
+    being_compared_.store({});
+  }
   if (are_equal_.contains(both) && are_equal_[both]) image.file = std::move(successor);
 }
 
@@ -162,7 +166,10 @@ std::string DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
 Result<DiskSurvey::Findings> DiskSurvey::take_in_time() {
   const Instant deadline = now() + kPatience;
   // One that has been waiting may tell of what was.
-  auto without_disks = [this] { return Findings{.unread_base = bases_.hurry()}; };
+  auto without_disks = [this] {
+    std::string unread = bases_.hurry();
+    return Findings{.unread_base = unread.empty() ? being_compared_.load() : unread};
+  };
   if (under_way_.valid() && under_way_.wait_until(deadline) != std::future_status::ready)
     return without_disks();
   auto look = [this]() -> Result<Traits::Disks> {

@@ -59,6 +59,7 @@ class DiskSurvey {
   Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
   std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
   std::map<std::pair<FileVersion, FileVersion>, bool> are_equal_;
+  Synchronized<std::string> being_compared_;
   std::future<Result<Traits::Disks>> under_way_;
   std::packaged_task<Result<Traits::Disks>()> next_look_;
   std::atomic<bool> is_due_ = false;
