@@ -17,6 +17,7 @@ Six independent testers tried 83201aee and the cures that followed. Their finds 
 | A boot gets into the blackout of QEMU's own migration | By reading. It did not in 46 moves |
 | A LUKS volume that has been extended, but not yet resized, is refused | By reading |
 | Preallocation after a move costs the next move its dirty log | By reading |
+| Any host of the CA that may ask about a VM can turn a firm record of its departure to itself, by the question for a circle | By reading |
 | A dry run keeps one of its user's 128 instances of inotify, which the dirty log needs too | By reading |
 
 The record of clients' requests had 38 episodes with domains, drains and rollouts, about 27,500 calls and 738 faults. No guest in it read a wrong word or ran twice.
