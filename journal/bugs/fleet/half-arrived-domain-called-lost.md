@@ -12,4 +12,6 @@ Found by an independent tester.
 
 Another tester found two gaps. libvirtd lists a domain until it has noticed that its QEMU has exited. So an order was still taken while libvirtd was down, or just after somebody else's move had completed, which then seemed `unknown`. Now the agent also refuses if that QEMU has exited, or may be arriving while libvirtd is silent.
 
+That cure took a process that /proc does not show for one that had exited, so under `hidepid` it refused every order. Its second reader saw that. The kernel is now asked, as `Domains.AQemuThatProcDoesNotShowHasNotExited` checks. No real `hidepid` was tried.
+
 **Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/test_domain_fates.py), and two in [test_edges_of_a_move.py](../../../tests/test_edges_of_a_move.py).

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -359,7 +360,9 @@ DomainJob Domains::job_of(const v1::Vm& domain, const std::function<bool()>& is_
 // A process loses its command line with its memory, before its sockets close.
 bool Domains::has_exited(const v1::Vm& domain) const {
   std::ifstream in(proc_ / std::to_string(domain.pid()) / "cmdline");
-  if (!in) return errno == ENOENT || errno == ESRCH;
+  // With `hidepid`, /proc hides one that lives.
+  if (!in)
+    return domain.pid() != 0 && ::kill(static_cast<pid_t>(domain.pid()), 0) != 0 && errno == ESRCH;
   return in.peek() == EOF && !in.bad();
 }
 

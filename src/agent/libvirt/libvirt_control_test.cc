@@ -43,6 +43,17 @@ TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
   EXPECT_FALSE(domains.check_all_among(std::span(all).first(2)));
 }
 
+TEST(Domains, AQemuThatProcDoesNotShowHasNotExited) {
+  ScratchDir dir;
+  const Domains domains(dir / "run", dir / "proc");
+  v1::Vm domain;
+  EXPECT_FALSE(domains.has_exited(domain));
+  domain.set_pid(::getpid());
+  EXPECT_FALSE(domains.has_exited(domain));
+  domain.set_pid(1 << 23);  // Above any that Linux gives.
+  EXPECT_TRUE(domains.has_exited(domain));
+}
+
 TEST(Domains, OnlyAMissingFolderMeansNone) {
   ScratchDir dir;
   EXPECT_TRUE(Domains(dir / "missing").check_all_among({}));
