@@ -496,7 +496,7 @@ def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
     assert_no_boot(rig, trip, a, "no agent is here")
 
 
-@known_issue("a mark with a move of the last release's library passes for any later move")
+@known_issue("a mark with a move of 17adea34's library passes for any later move")
 def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     (below := (fence := share_a_fence(rig, monkeypatch)) / "below").mkdir()
     a, b = rig.host("a"), rig.host("b")

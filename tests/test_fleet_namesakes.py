@@ -12,7 +12,7 @@ from test_booted_afresh_later import crash
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
-UNTIED_IDS = known_issue("an agent of the last release does not tie a move's id to its VMM")
+UNTIED_IDS = known_issue("an agent of 17adea34 does not tie a move's id to its VMM")
 
 
 @pytest.mark.parametrize(

@@ -217,7 +217,7 @@ def test_a_borrowed_id_does_not_keep_a_shutdown_from_cancelling(rig, a, b):
 
 
 def test_an_attempt_keeps_the_id_that_its_qemu_told_and_no_other_can_borrow_it(a):
-    """An agent of the last release knows it by that id too."""
+    """An agent of 17adea34 knows it by that id too."""
     with vmm(a, HONEST, "db") as honest, vmm(a, LIAR, "mine") as liar:
         honest.tell("db", [7])
         liar.tell("mine", [7, 8])

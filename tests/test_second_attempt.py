@@ -629,7 +629,7 @@ def test_no_attempt_is_taken_over_after_a_later_one_that_the_disk_lacks(rig, dis
         shutil.rmtree(state)
         if disk == "old":
             shutil.copytree(old, state)
-        if noted == "in short":  # As by the last release, or in a full /run.
+        if noted == "in short":  # As by 17adea34, or in a full /run.
             text = os.readlink(link := f"{b.vmm_socket}.shown/{move.id}")
             os.unlink(link), os.symlink(re.sub('"[0-9a-f]+"', '""', text), link)
         b.start()

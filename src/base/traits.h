@@ -42,7 +42,7 @@ struct Traits {
   // Such as "the machine type". A destination needs each of the source's, and the same.
   std::map<std::string, std::string> things;
 
-  // The lines of the rest start with `=`. The last release passes over those, where it would take
+  // The lines of the rest start with `=`. 17adea34 passes over those, where it would take
   // any other for a thing that its own VMMs lack.
 
   // Why the VM cannot leave this VMM now, or come to it.

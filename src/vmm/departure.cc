@@ -26,10 +26,10 @@ Result<std::optional<std::string>> read_text(const fs::path& file) {
   if (size < 0 && errno == EINVAL) {
     Fd fd(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
     size = fd ? ::read(fd.get(), text.data(), text.size()) : -1;
-    // One that was cut short must not pass for a link of the last release.
+    // One that was cut short must not pass for a link of 17adea34.
     if (size >= 0) return text.substr(0, size) + '\n';
   } else if (size < 0 && errno == EACCES) {
-    return std::nullopt;  // An agent of the last release keeps the folder to itself.
+    return std::nullopt;  // An agent of 17adea34 keeps the folder to itself.
   }
   if (size >= 0) return text.substr(0, size);
   if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
@@ -51,7 +51,7 @@ Departure Departure::parse(const std::string& text) {
   words >> departure.bytes >> departure.address;
   if (!std::getline(words.ignore(), departure.peer)) return {.peer = "another host"};
   if (departure.address == "-") departure.address.clear();
-  // The last release writes only the first line, and leaves it when the VM comes back.
+  // 17adea34 writes only the first line, and leaves it when the VM comes back.
   if (words.eof()) departure.refuses = Refuses::kIfItRuns;
   words >> refuses >> departure.move >> departure.ticket.value;
   if (const auto* word = std::ranges::find(kWords, refuses); word != kWords.end())

@@ -24,7 +24,7 @@ struct Departure {
   std::string move;
   std::string peer;
   std::string address;  // With the port. It is empty if there is nobody to ask.
-  uint64_t bytes = 0;   // For an agent of the last release, which compares the VM's size.
+  uint64_t bytes = 0;   // For an agent of 17adea34, which compares the VM's size.
   Refuses refuses = Refuses::kAlways;
   Ticket ticket;  // As its VMM presented it, if it has a manager.
 

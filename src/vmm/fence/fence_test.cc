@@ -297,7 +297,7 @@ TEST_P(FenceTest, NorAStateThatIsFirstLoadedThen) {
     destination->set_move({move});
     return refusal(destination->expect(bytes("state")));
   };
-  // An agent of the last release names no move.
+  // An agent of 17adea34 names no move.
   for (uint64_t first : {kOneId, uint64_t{0}}) {
     remove_mark();
     Vmm source = boot();
