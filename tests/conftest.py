@@ -38,6 +38,14 @@ def pytest_runtest_makereport():
 
 def pytest_addoption(parser):
     parser.addoption("--seed", type=int, default=1, help="for tests that draw what they do [1]")
+    parser.addoption("--times", type=int, default=1, help="run each test so often [1]")
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_generate_tests(metafunc):
+    if (times := metafunc.config.getoption("--times")) > 1:
+        metafunc.fixturenames.append("repetition")
+        metafunc.parametrize("repetition", range(times))
 
 
 @pytest.fixture
