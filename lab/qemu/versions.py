@@ -3,6 +3,7 @@
 import functools
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -17,7 +18,7 @@ VERSIONS = tuple(os.environ.get("PAGEFERRY_TEST_QEMUS", "7.2 10").split())
 
 _RELEASE = "bookworm"
 _NEWEST_SUITE = "sid"
-_PACKAGES = ("qemu-system-x86", "qemu-system-common", "qemu-system-data")
+_PACKAGES = ("qemu-system-x86", "qemu-system-common", "qemu-system-data", "qemu-block-extra")
 _LIBVIRT_PARTS = (
     "clients",
     "common",
@@ -79,13 +80,18 @@ def program(version, programs):
     if version == "7.2":
         return QEMU
     if version == "10":
-        root = unpacked(programs.parent / "debian-qemu", _download_backport)
+        root = unpacked(programs.parent / "debian-qemu-10", _download_backport)
     elif version == "newest":
         home = programs.parent / "debian-newest-qemu"
         root = unpacked(home, _download_newest, lambda new: _bind_to_own_libraries(new, home))
     else:
         return version
     return str(root / "usr/bin" / QEMU)
+
+
+def modules_of(qemu: str) -> str:
+    """What $QEMU_MODULE_DIR has to be for a result of program() to load a driver, such as RBD's."""
+    return str(Path(shutil.which(qemu) or qemu).parents[1] / "lib/x86_64-linux-gnu/qemu")
 
 
 def newer_libvirt(programs):
