@@ -45,6 +45,7 @@ struct Functions {
   BlockDriverState* (*next_node)(BlockDriverState*) = link("bdrv_next_all_states");
   const char* (*driver_name)(BlockDriverState*) = link("bdrv_get_format_name");
   const char* (*node_name)(BlockDriverState*) = link("bdrv_get_node_name");
+  BlockDriverState* (*find_node)(const char* name) = link("bdrv_find_node");
   int (*flags)(BlockDriverState*) = link("bdrv_get_flags");
   void* (*find_driver)(const char* name) = link("bdrv_find_format");
   BdrvChild* (*primary_child)(BlockDriverState*) = link("bdrv_primary_child");
@@ -348,6 +349,19 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     found.push_back(std::move(drive));
   }
   return found;
+}
+
+Result<std::vector<std::string>> image_files(const std::string& node_name) {
+  PF_TRY(check_exports());
+  BlockDriverState* node = qemu().find_node(node_name.c_str());
+  if (node == nullptr) return fail("QEMU has no block node named {}", node_name);
+  for (std::vector<std::string> files;;) {
+    while (BdrvChild* filtered = qemu().filtered_child(node)) node = filtered->node;
+    files.push_back(file_of(node));
+    BdrvChild* backing = qemu().backing_child(node);
+    if (backing == nullptr) return files;
+    node = backing->node;
+  }
 }
 
 bool awaits_vm() {

@@ -40,6 +40,10 @@ struct Drive {
 
 Result<std::vector<Drive>> drives(const Exports& exports);
 
+// The file of each image from that node down, the top one first. The name that `query-block` gives
+// an image may be the options of its whole chain, which QEMU cuts off at 4,095 bytes.
+Result<std::vector<std::string>> image_files(const std::string& node_name);
+
 // Whether QEMU has opened the disks for a VM that has yet to come.
 bool awaits_vm();
 // Whether it has let go of any, or has yet to take one.

@@ -15,9 +15,20 @@ std::string entry(const Inventory& inventory, const std::string& thing) {
   return found == inventory.end() ? "" : found->second;
 }
 
+// QEMU names an image by all its options once a job has changed what lies below it. On a long
+// chain that name is cut off, so the result serves only for comparing, and is never opened.
+std::string name_of(const Json& image) {
+  constexpr std::string_view kOptions = "json:";
+  std::string name = image.value("filename", "");
+  if (!name.starts_with(kOptions)) return name;
+  Json node = Json::parse(name.substr(kOptions.size()), nullptr, false);
+  while (node.contains("file")) node = Json(node["file"]);
+  return node.is_object() ? node.value("filename", name) : name;
+}
+
 // The top image first.
 std::string files_of(const Json& image) {
-  std::string file = file_of(image);
+  std::string file = name_of(image);
   if (!image.contains("backing-image")) return file;
   return fmt::format("{}{}{}", file, kOver, files_of(image["backing-image"]));
 }
@@ -34,16 +45,6 @@ std::string address_of(const Exports& qemu, const std::string& device) {
 }
 
 }  // namespace
-
-// QEMU names an image by all its options once a job has changed what lies below it.
-std::string file_of(const Json& image) {
-  constexpr std::string_view kOptions = "json:";
-  std::string name = image.value("filename", "");
-  if (!name.starts_with(kOptions)) return name;
-  Json node = Json::parse(name.substr(kOptions.size()), nullptr, false);
-  while (node.contains("file")) node = Json(node["file"]);
-  return node.is_object() ? node.value("filename", name) : name;
-}
 
 Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
   Inventory inventory;

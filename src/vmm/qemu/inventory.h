@@ -12,9 +12,6 @@ namespace pageferry::qemu {
 // Each thing, such as "the disk vda", and what it is. One that is not there is absent or empty.
 using Inventory = std::map<std::string, std::string>;
 
-// The file of an image, as query-block describes that.
-std::string file_of(const Json& image);
-
 // The files behind each disk, its size and its address, and how many devices of each type were
 // added to the machine. The totals tell of a destination that has something more. It takes QEMU's
 // big lock.

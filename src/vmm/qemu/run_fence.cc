@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "vmm/qemu/block_layer.h"
-#include "vmm/qemu/inventory.h"
 #include "vmm/qemu/jobs.h"
+#include "vmm/qemu/monitor.h"
 #include "vmm/qemu/open_hook.h"
 #include "vmm/qemu/safety.h"
 
@@ -318,12 +318,13 @@ Result<RunFence::Files> RunFence::list_disks() {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");
       files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
-      files.written.push_back(file_of(*image));
+      const auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
+      files.written.push_back(names.front());
+      files.backing.insert(files.backing.end(), names.begin() + 1, names.end());
       files.have_tables |= has_tables(*image);
       while (image->contains("backing-image")) {  // That is also what lies below a filter.
         image = &image->at("backing-image");
         files.have_tables |= has_tables(*image);
-        files.backing.push_back(file_of(*image));
       }
     }
     return files;
