@@ -1,9 +1,10 @@
 """Fresh boots of a VM that is on the move."""
 
+import contextlib
+import os
 from pathlib import Path
 
 import pytest
-from released import taken_from
 from rig import RigError, wait_until
 from staging import SMALL
 from support import is_stopped
@@ -18,20 +19,32 @@ def assert_no_boot(rig, move, host, why):
         boot(rig, move, host)
 
 
+@contextlib.contextmanager
+def hidden(path):
+    aside = path.rename(path.with_name(f"{path.name}.hidden")) if os.path.lexists(path) else None
+    try:
+        yield
+    finally:
+        if aside:
+            aside.rename(path)
+
+
 def boot_past_the_guard(rig, move, host, name=None):
-    """Without an agent, the released library lets more boots in, and notes them. An agent lets one
-    in only if it misses the notice, and the record of the departure. The test needs the fixture
-    `released_library`."""
+    """Stages a boot that has missed the move's notice, and the record of the departure. If no agent
+    at the source can see it, it gets the note that libvirt's hook leaves for a domain."""
     if name not in (None, move.vm.name):
         return rig.vm(SMALL, name=name).boot(host)
+    moves, left = (Path(f"{host.vmm_socket}.{folder}") for folder in ("moves", "left"))
     if not host.process.alive or is_stopped(host.process):
-        with taken_from(rig, rig.released_programs):
-            return boot(rig, move, host)
-    notice = Path(f"{host.vmm_socket}.moves/{move.id}")
-    aside = notice.rename(host.directory / "notice")
-    Path(f"{host.vmm_socket}.left/{move.vm.name}").unlink(missing_ok=True)
+        with hidden(moves), hidden(left):
+            fresh = boot(rig, move, host)
+        if host is move.a:
+            (moves / f"{move.id}.booted").symlink_to("-")
+        return fresh
+    aside = (moves / move.id).rename(host.directory / "notice")
+    (left / move.vm.name).unlink(missing_ok=True)
     fresh = boot(rig, move, host)
-    aside.rename(notice)
+    aside.rename(moves / move.id)
     return fresh
 
 

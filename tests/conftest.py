@@ -98,11 +98,6 @@ def qemu(request, rig):
 
 
 @pytest.fixture
-def released_library(rig, programs):  # noqa: F811
-    rig.released_programs = programs["released"]
-
-
-@pytest.fixture
 def realtime_cores():
     """For a test that pins realtime threads. Under ./dev test, no other test does so on these."""
     return machine.realtime_cores()

@@ -20,7 +20,7 @@ from support import is_stopped
 from test_second_attempt import kill
 from wire import Stage
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 
 DETACH = 11
 STATE_NOTE, DETACH_NOTE, RESUME_NOTE, NOT_BEGUN = 4056, 4064, 4080, 1

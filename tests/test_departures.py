@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from boots import assert_no_boot, boot, boot_on_an_operators_word
+from boots import assert_no_boot, boot, boot_on_an_operators_word, hidden
 from counting import Counting
 from known import known_issue, the_known_issue
 from qemu.versions import QEMU
@@ -192,11 +192,11 @@ def test_the_word_is_refused_while_the_move_is_open(rig, a, b):
         assert_no_boot(rig, move, a, "would run twice")
 
 
-def test_a_vmm_that_has_booted_unasked_is_listed_all_the_same(rig, a, b, programs):
+def test_a_vmm_that_has_booted_unasked_is_listed_all_the_same(rig, a, b):
     """To turn it away would not stop it, and would only hide it."""
     trip = Trip(rig, a, b)
     a.kill()
-    with taken_from(rig, programs["released"]):
+    with hidden(records_of(a)):
         twin = boot(rig, trip, a)
     a.start()
     wait_until(lambda: trip.vm.name in a.vms(), "it to attach")
@@ -304,7 +304,6 @@ def test_a_failover_to_a_source_that_was_upgraded_in_postcopy(
         assert_runs_on(boot(rig, move, a))
 
 
-@known_issue("the released library does not say that it has no fence")
 def test_nor_is_the_released_library_let_in_there_for_silence(rig, programs):
     with taken_from(rig, programs["released"]):
         move = Staged(rig, a := rig.host("a"), b := rig.host("b"))
@@ -316,10 +315,10 @@ def test_nor_is_the_released_library_let_in_there_for_silence(rig, programs):
         await_no_notice(a)
         b.kill()
         with taken_from(rig, programs["released"]):
-            assert_is_no_second_copy(rig, move, a)
+            assert_no_boot(rig, move, a, "has not ruled that out")
 
 
-def test_the_released_library_is_not_taken_to_have_booted_for_its_early_lock(rig, a, b, programs):
+def test_the_released_library_cannot_boot_after_the_source_died_in_postcopy(rig, a, b, programs):
     with Staged(rig, a, b) as move:
         move.reach("postcopy")
         a.kill(), a.kill_keepers(), end(move.leaving)
@@ -496,7 +495,6 @@ def test_no_boot_on_an_old_mark_below_the_mount_point(rig, monkeypatch):
     assert_no_boot(rig, trip, a, "no agent is here")
 
 
-@known_issue("a mark with a move of 17adea34's library passes for any later move")
 def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     (below := (fence := share_a_fence(rig, monkeypatch)) / "below").mkdir()
     a, b = rig.host("a"), rig.host("b")
@@ -507,7 +505,7 @@ def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     await_no_notice(a)
     monkeypatch.setenv("PAGEFERRY_FENCE", str(below))
     a.kill()
-    assert_is_no_second_copy(rig, trip, a)
+    assert_no_boot(rig, trip, a, "no agent is here")
 
 
 @pytest.mark.parametrize(

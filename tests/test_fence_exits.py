@@ -1,6 +1,7 @@
 """A QEMU that may not run the VM writes nothing to its disks."""
 
 import fcntl
+import shutil
 import struct
 import subprocess
 
@@ -9,7 +10,6 @@ import test_qemu_fence_stops
 from counting import Counting
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
-from released import taken_from
 from rig import RigError, wait_until
 from test_fence import on_storage
 from test_fence_changes import assert_boot_is_refused, drive
@@ -114,14 +114,14 @@ def is_reserved(image):
         return fcntl.fcntl(file, fcntl.F_OFD_GETLK, asked)[0] != fcntl.F_UNLCK
 
 
-def test_one_that_comes_all_the_same_ends_the_writing(rig, a, qemu, programs):
-    with taken_from(rig, programs["released"]):
-        old = rig.host("old")
-    options = *unlocked(overlay(rig)), *SHARED
+def test_one_that_comes_all_the_same_ends_the_writing(rig, a, b, qemu):
+    """The boot meets no lock, since it runs on a copy of the image. Its mark is copied back."""
+    options = *unlocked(top := overlay(rig)), *SHARED
     writing = export(rig, vm := stopped(rig, a, qemu, *options))
     subprocess.run(writing, check=True)
     vm.monitor.execute("block-stream", ENDLESS_STREAM)
-    stopped(rig, old, QEMU, *options)
+    stopped(rig, b, QEMU, *unlocked(copy := shutil.copy2(top, rig.directory / "copy")), *SHARED)
+    shutil.copystat(copy, top)
     wait_until(lambda: not vm.monitor.execute("query-block-exports"), "the export to close")
     assert subprocess.run(writing).returncode != 0
     wait_until(lambda: vm.monitor.execute("query-jobs")[0]["status"] == "paused", "the pause")

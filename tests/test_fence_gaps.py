@@ -106,14 +106,12 @@ def overlay(rig, disk):
     return ["-drive", f"file={top},if=virtio"]
 
 
-@known_issue("a boot below a snapshot with the adapter of 17adea34 is missed")
 def test_a_boot_below_a_snapshot_counts_with_the_released_adapter(rig, a, disk, overlay, programs):
     with taken_from(rig, programs["released"]):
         old = rig.host("old")
     vm = stopped(rig, a, QEMU, overlay[0], overlay[1] + ",backing.file.locking=off")
     end(stopped(rig, old, QEMU, *disk))
-    with the_known_issue():
-        assert is_refused(lambda: vm.monitor.execute("cont"))
+    assert is_refused(lambda: vm.monitor.execute("cont"))
 
 
 def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a, b):

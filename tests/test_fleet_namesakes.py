@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from fleets import happens, start_fleet
-from known import known_issue, the_known_issue
 from released import install
 from rig import wait_until
 from test_booted_afresh_later import crash
@@ -12,12 +11,9 @@ from test_booted_afresh_later import crash
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
-UNTIED_IDS = known_issue("an agent of 17adea34 does not tie a move's id to its VMM")
-
-
 @pytest.mark.parametrize(
     "is_a_namesake, age",
-    [(False, "today"), (True, "today"), pytest.param(True, "released", marks=UNTIED_IDS)],
+    [(False, "today"), (True, "today"), (True, "released")],
 )
 def test_only_the_vms_own_arrival_lets_a_drain_succeed(rig, request, is_a_namesake, age):
     plane, a, b, *others = start_fleet(rig, dict(a=["db"], b=[], c=[], d=[], e=[]))
@@ -58,6 +54,4 @@ def test_only_the_vms_own_arrival_lets_a_drain_succeed(rig, request, is_a_namesa
     a.host.config["fleet.planners"] = planners
     a.host.start()
     said = plane.cli("drain", "a")
-    assert said.returncode in (0, 13), said.stderr
-    with the_known_issue():
-        assert said.returncode == (13 if is_a_namesake else 0), said.stdout
+    assert said.returncode == (13 if is_a_namesake else 0), said.stdout + said.stderr

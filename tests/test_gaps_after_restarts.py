@@ -14,7 +14,7 @@ from test_handover import DISKS, copy_disk, fill, return_with
 from test_last_word import stall
 from test_second_attempt import await_the_failure, kill, kill_both
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 
 
 @pytest.mark.parametrize("disk", ["old", "empty", "damaged"])

@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 
 import pytest
+from boots import hidden
 from counting import Counting
 from fleets import happens
 from relay import Relay
@@ -33,13 +34,13 @@ def await_call(vm):
 
 
 def assert_only_one_runs(a, b, relay, fresh, arriving):
-    await_call(fresh)
     (move,) = (it.id for it in b.migrations())
     relay.release()
     a.resume()
     outcome = a.wait(move).outcome
-    # On a slow machine the call may have been given up, and the VM has booted without the agent.
-    if "does not answer" not in fresh.log.read_text():
+    # On a slow machine the call may have been given up while the notice was hidden, and the VM has
+    # booted without the agent.
+    if outcome == "completed" or "does not answer" not in fresh.log.read_text():
         assert outcome == b.wait(move).outcome == "completed"
         assert fresh.process.wait() != 0 and "would run twice" in fresh.log.read_text()
         return arriving.await_counting()
@@ -49,10 +50,8 @@ def assert_only_one_runs(a, b, relay, fresh, arriving):
     assert b.wait(move).outcome != "completed"
 
 
-@pytest.mark.parametrize("age", ["released", "today"])
-def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(
-    rig, a, b, qemu, programs, age
-):
+@pytest.mark.parametrize("notice", ["missed", "seen"])
+def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(rig, a, b, qemu, notice):
     leaving, arriving = Counting(rig, a, qemu), Counting(rig, b, qemu, incoming=True)
     leaving.await_counting()
     with contextlib.closing(Relay(a, b)) as relay:
@@ -63,11 +62,10 @@ def test_a_short_stall_does_not_run_the_old_copy_beside_a_fresh_boot(
         stall(a)
         leaving.process.kill()
         leaving.process.wait()
-        if age == "released":
-            a.programs = programs[age]
-            return assert_only_one_runs(
-                a, b, relay, Counting(rig, a, qemu, attaches=False), arriving
-            )
+        if notice == "missed":
+            with hidden(Path(f"{a.vmm_socket}.moves")), hidden(Path(f"{a.vmm_socket}.left")):
+                await_call(fresh := Counting(rig, a, qemu, attaches=False))
+            return assert_only_one_runs(a, b, relay, fresh, arriving)
         assert leaving.start_again().wait() != 0
         assert "is still open on this host" in leaving.log.read_text()
         relay.release()

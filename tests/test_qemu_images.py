@@ -139,8 +139,8 @@ def test_the_last_release_takes_no_vm_whose_base_was_replaced(rig, a, b, program
     options = drive(overlay(rig, base))
     leaving = Counting(rig, a, QEMU, *options)
     template(rig, "new", "0x11").replace(base)
-    refusing = Counting(rig, b, QEMU, *options, incoming=True)
-    assert move(a, b) == "failed" and "was replaced" in refusing.log.read_text()
+    Counting(rig, b, QEMU, *options, incoming=True)
+    assert_stays(a, b, leaving, REPLACED)
     assert holds_the_write(leaving)
 
 

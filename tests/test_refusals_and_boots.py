@@ -5,10 +5,10 @@ import os
 import signal
 
 import pytest
-from boots import boot_past_the_guard, lose_the_destinations_notice
+from boots import assert_no_boot, boot_past_the_guard, lose_the_destinations_notice
 from fleets import happens
-from known import known_issue, the_known_issue
 from relay import Relay, final_memory
+from released import taken_from
 from rig import wait_until
 from staging import SMALL, Staged
 from support import assert_runs_on
@@ -16,7 +16,7 @@ from test_handover import fill
 from test_last_word import stall
 from test_second_attempt import await_the_failure, kill
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 
 
 def assert_only_one_runs(move, fresh):
@@ -70,15 +70,21 @@ def test_another_vms_stalled_vmm_keeps_no_source_paused_for_good(rig, a, b):
         assert_runs_on(move.leaving)
 
 
-@known_issue("the released library boots past the notice, and has no name until it attaches")
-def test_a_boot_whose_vmm_stalls_for_longer_than_the_destination_waits(rig, a, b):
+@pytest.mark.parametrize("library", ["today", "released"])
+def test_no_boot_gets_in_at_a_destination_whose_vmm_and_agent_have_gone(
+    rig, a, b, programs, library
+):
     with Staged(rig, a, b) as move:
-        fresh = restart_beside_a_stalled_vmm(rig, move, move.vm.name)
-        happens(lambda: move.leaving.events("resumed"), 60)
-        fresh.process.signal(signal.SIGCONT)
-        assert_runs_on(fresh)
-        with the_known_issue():
-            assert not happens(lambda: move.leaving.events("resumed"), 9)
+        move.reach("given-up").cut_off()
+        kill(move.arriving, b)
+        await_the_failure(move)
+        b.stop()
+        with taken_from(rig, programs[library]):
+            assert_no_boot(rig, move, b, "is still open on this host")
+        move.go_on()
+        b.start()
+        move.leaving.wait("resumed")
+        assert_runs_on(move.leaving)
 
 
 @pytest.mark.parametrize("disk", ["sound", "hangs"])

@@ -18,7 +18,7 @@ from test_last_word import stall
 from test_other_destination import strand_a_loaded_copy
 from test_second_attempt import await_the_failure, await_the_question, kill, kill_both
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 
 
 def restart_beside_a_stalled_vmm(rig, move, disk, name):

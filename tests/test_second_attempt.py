@@ -20,7 +20,7 @@ from support import QUERIES, assert_healthy, assert_runs_on, is_stopped, need_hu
 from test_explain import explain
 from wire import Stage
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 RESTARTS = {"source_restarted", "destination_restarted"}
 
 

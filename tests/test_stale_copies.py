@@ -18,7 +18,7 @@ from test_other_destination import strand_a_loaded_copy
 from test_second_attempt import await_the_question, kill, kill_both
 from wire import Stage
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 TAKE_OVER = "take-over", "--source-is-powered-off"
 TAKE_BACK = "take-back", "--destination-is-powered-off"
 

@@ -20,7 +20,7 @@ from test_second_attempt import await_the_failure, await_the_question, kill, kil
 from test_stale_copies import load_all_unheard, run_a_twin
 from wire import Stage
 
-pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("released_library")]
+pytestmark = pytest.mark.heavy
 
 
 def boot_while_the_agent_is_away(rig, move, host, then):
