@@ -35,6 +35,7 @@ pageferry_library(agent
     observing/time_left.cc
     observing/timeline.cc
     migration/arriving_vm.cc
+    migration/audit.cc
     migration/comparer.cc
     migration/connection.cc
     migration/debriefs.cc
@@ -113,6 +114,7 @@ pageferry_test(agent
     observing/recorder_test.cc
     observing/thread_names_test.cc
     observing/time_left_test.cc
+    migration/audit_test.cc
     migration/comparer_test.cc
     migration/probes_test.cc
     migration/connection_test.cc

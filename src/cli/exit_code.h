@@ -23,6 +23,7 @@ enum class ExitCode {
   kOutcomeUnknown = 15,
   kWouldNotFit = 16,
   kStillPaused = 17,
+  kStaleMemory = 18,
   kInterrupted = 130,
 };
 

@@ -56,6 +56,7 @@ Exit follow(const Options& options, Client& client, const v1::Migration& first,
   v1::Migration last = PF_TRY(watch(client, first, options.patience, *make_display(options.json)));
   last = await_libvirt(client, std::move(last));
   report(options, last, summary(last));
+  if (last.audit() == v1::AUDIT_STALE) return kStaleMemory;
   if (last.still_paused() || last.arrived_stopped()) return kStillPaused;
   // It has not stayed at the source after all.
   if (!last.since().empty() && last.outcome() != v1::OUTCOME_COMPLETED) return kOutcomeUnknown;

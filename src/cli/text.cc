@@ -68,8 +68,11 @@ std::string headline(const v1::Migration& m) {
     stays = fmt::format("{} was STILL PAUSED when last seen, and its VMM has GONE since.", m.vm());
   switch (m.outcome()) {
     case v1::OUTCOME_COMPLETED:
-      return fmt::format("Moved {} in {}{}.", route_of(m), seconds(m.total_s()),
-                         m.arrived_stopped() ? ", but it ARRIVED STOPPED" : "");
+      return fmt::format("Moved {} in {}{}.{}", route_of(m), seconds(m.total_s()),
+                         m.arrived_stopped() ? ", but it ARRIVED STOPPED" : "",
+                         m.audit() == v1::AUDIT_STALE
+                             ? " It has STALE MEMORY: reboot it, and check its data."
+                             : "");
     case v1::OUTCOME_CANCELLED:
       return fmt::format("Moving {} was cancelled. {}", route_of(m), stays);
     case v1::OUTCOME_FAILED:
@@ -118,6 +121,13 @@ std::string verified_of(const v1::Migration& m) {
   }
   bool all_compared = m.has_missed_blocks() && m.outcome() == v1::OUTCOME_COMPLETED;
   return all_compared ? "tracking missed no block" : "";
+}
+
+std::string audit_of(const v1::Migration& m) {
+  if (m.outcome() != v1::OUTCOME_COMPLETED || m.audit() == v1::AUDIT_UNSPECIFIED) return "";
+  if (m.audit() == v1::AUDIT_STALE)
+    return fmt::format("TRACKING MISSED {} BLOCKS, which were NOT SENT", m.stale_blocks());
+  return m.audit() == v1::AUDIT_CLEAN ? "clean" : "unknown, since it could not be finished";
 }
 
 std::string transferred_of(const v1::Migration& m) {
@@ -173,6 +183,7 @@ std::string route_of(const v1::Migration& m) { return m.vm() + " " + direction_o
 
 std::string state_of(const v1::Migration& m) {
   if (m.runs_twice()) return "RUNS TWICE";
+  if (m.audit() == v1::AUDIT_STALE) return "STALE MEMORY";
   if (m.shut_down()) return "shut down";
   if (has_ended(m)) return word_of(v1::Outcome_Name(m.outcome()));
   if (m.phase() == v1::PHASE_PRECOPY && m.mover() == v1::MOVER_PAGEFERRY)
@@ -251,6 +262,7 @@ std::string summary(const v1::Migration& m) {
   add("deltas", "saved " + format_size(m.saved_bytes()), m.saved_bytes() > 0);
   add("tracking", tracking_of(m));
   add("verified", verified_of(m));
+  add("audit", audit_of(m));
   add("precopy", precopy_of(m));
   add("forecast", forecast_of(m), !has_ended(m) || m.has_postcopy_cap());
   add("throttle", throttle_of(m));

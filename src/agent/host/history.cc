@@ -41,7 +41,8 @@ double place_of_end(const v1::Migration& record) {
 bool is_unsettled(const v1::Migration& record) {
   return !record.untold_destination().empty() || !record.untold_former_destinations().empty() ||
          record.has_kept_in() || record.still_paused() || record.runs_twice() ||
-         record.outcome() == v1::OUTCOME_LOST || record.outcome() == v1::OUTCOME_UNKNOWN;
+         record.audit() == v1::AUDIT_STALE || record.outcome() == v1::OUTCOME_LOST ||
+         record.outcome() == v1::OUTCOME_UNKNOWN;
 }
 
 std::pair<std::string, bool> news_of(const v1::Migration& closed) {

@@ -60,9 +60,12 @@ Metrics::Metrics()
       double_runs_(add_counters("pageferry_double_runs_total",
                                 "VMs that stayed here, and were taken over at their destination.")
                        .Add({})),
-      missed_blocks_(add_counters("pageferry_missed_blocks_total",
-                                  "Written blocks that tracking missed, and verifying found.")
-                         .Add({})),
+      missed_blocks_(
+          add_counters("pageferry_missed_blocks_total",
+                       "Written blocks that tracking missed, and verifying or an audit found.")
+              .Add({})),
+      audits_(add_counters("pageferry_audits_total",
+                           "Audits of the memory of VMs that have left, by their result.")),
       throttled_(add_counters("pageferry_throttled_seconds_total",
                               "Time for which guests were slowed to meet a cap on postcopy.")
                      .Add({})),
@@ -94,6 +97,7 @@ Metrics::Metrics()
     }
   }
   for (const char* mover : {"qemu", "none"}) not_carried_.Add({{"mover", mover}});
+  for (const char* result : {"clean", "stale", "unknown"}) audits_.Add({{"result", result}});
   count_link_use({});
   for (const char* page : {"4KiB", "2MiB", "1GiB", "lent"}) fault_times(page);
 }
@@ -157,6 +161,9 @@ void Metrics::count_ending(const v1::Migration& ended) {
   endings_.Add({{"role", role}, {"result", word_of(v1::Outcome_Name(ended.outcome()))}})
       .Increment();
   if (!is_carried) return;
+  if (ended.audit() != v1::AUDIT_UNSPECIFIED)
+    audits_.Add({{"result", word_of(v1::Audit_Name(ended.audit()))}}).Increment();
+  missed_blocks_.Increment(static_cast<double>(ended.stale_blocks()));
   if (ended.cap_overrun()) cap_overruns_.Increment();
   if (ended.role() == v1::ROLE_SOURCE && ended.outcome() == v1::OUTCOME_COMPLETED &&
       !ended.blackout_is_unknown() && !ended.blackout_is_at_least()) {

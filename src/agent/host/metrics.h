@@ -52,6 +52,7 @@ class Metrics {
   prometheus::Counter& placed_twice_;
   prometheus::Counter& double_runs_;
   prometheus::Counter& missed_blocks_;
+  Counters& audits_;
   prometheus::Counter& throttled_;
   prometheus::Counter& cap_overruns_;
   prometheus::Counter& disk_errors_;

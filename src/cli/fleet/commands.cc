@@ -144,8 +144,12 @@ Exit drain(const Options& options) {
   if (options.detach) return kOk;
   if (!host.losses().empty()) {
     bool is_all_there = std::ranges::all_of(host.losses(), &v1::Loss::arrived_stopped);
+    bool is_all_stale = std::ranges::all_of(host.losses(), &v1::Loss::stale_memory);
     return give_up(kNotDrained, "the drain has {}. It says so until `pageferry uncordon {}`",
-                   is_all_there ? "left a VM stopped" : "lost a VM, or may have", host.name());
+                   is_all_there   ? "left a VM stopped"
+                   : is_all_stale ? "left a VM with stale memory"
+                                  : "lost a VM, or may have",
+                   host.name());
   }
   if (!was_called_off(host) && (host.overdue() || is_unknown(host))) {
     return give_up(kNotDrained, "the deadline has passed, and the drain goes on");

@@ -128,6 +128,10 @@ void add_some(std::string& text, const std::vector<std::string>& lines) {
 std::string losses_of(const v1::HostStatus& host) {
   std::string text;
   for (const v1::Loss& loss : host.losses()) {
+    if (loss.stale_memory()) {
+      text += fmt::format("{} from {} has arrived with STALE MEMORY.\n", loss.vm(), host.name());
+      continue;
+    }
     if (loss.arrived_stopped()) {
       text += fmt::format("{} from {} ARRIVED STOPPED at {}.\n", loss.vm(), host.name(),
                           loss.lost_by());

@@ -84,6 +84,9 @@ enum class Resumption : uint8_t { kOpen, kDone, kGivenUp, kVmmGone, kShutDown };
 // last word.
 enum class LastWord : uint8_t { kNotNeeded, kAwaited, kHeard, kAbandoned };
 
+// What a source has found of the memory that it sent on tracking's word alone. See v1::Audit.
+enum class Audit : uint8_t { kNone, kClean, kStale, kUnknown };
+
 // Each of these stands alone, and is zero in a ledger of an agent that did not know it. So adding
 // one needs no new version.
 struct Marks {
@@ -117,6 +120,8 @@ struct Marks {
   // An operator has had the source's VMM told to resume the VM that this attempt was handed. Until
   // that has answered, the ledger is_given_back().
   uint8_t was_asked_back = 0;
+  Audit audit = Audit::kNone;
+  uint64_t stale_blocks = 0;  // That the audit has found.
 };
 
 // A source's `handed_over` may be of an attempt that it has left.

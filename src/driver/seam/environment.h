@@ -6,6 +6,7 @@
 
 #include "core/handover/ending.h"
 #include "core/handover/ledger.h"
+#include "core/transfer/clean_blocks.h"
 #include "driver/seam/arriving_vm.h"
 #include "driver/seam/connection.h"
 
@@ -61,6 +62,9 @@ class SourceEnvironment : public virtual Environment {
   virtual Result<std::optional<std::vector<std::byte>>> kept_state() = 0;
   // From now on the VM may not be booted on this host. The core's lock is held.
   virtual void before_handover() {}
+  // Checks the blocks that tracking has vouched for against the VM's memory, and notes the result
+  // in the ledger. It takes as long as reading them does. Any thread may call `gives_up`.
+  virtual void audit(const CleanBlocks& /*trusted*/, const std::function<bool()>& /*gives_up*/) {}
   // For a VM whose VMM has exited. The namesake need not have attached. The core's lock is held.
   virtual Namesake find_namesake(bool /*only_booted*/) { return Namesake::kNone; }
 };
