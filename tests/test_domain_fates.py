@@ -6,7 +6,6 @@ import subprocess
 import pytest
 import test_libvirt_11
 from fleets import ROLLOUT, happens
-from known import known_issue, the_known_issue
 from libvirt import NATIVE, Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.process import Process
@@ -352,7 +351,6 @@ def test_a_failure_in_the_blackout_stands_though_the_domain_runs_and_is_then_shu
     assert alpha.agent.wait("db1").outcome in ("failed", "cancelled")
 
 
-@known_issue("a failed order misses a second paused copy of another emulator's domain")
 def test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too(rig):
     """The source's libvirtd loses its connection as the destination's finishes the move."""
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta", config=moving_by(MIGRATE))
@@ -370,5 +368,4 @@ def test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too(ri
     beta.signal_libvirtd(signal.SIGCONT)
     wait_until(lambda: beta.state("db1") == "paused (user)", "the second copy", every=0.1)
     assert alpha.state("db1").startswith("paused")
-    with the_known_issue():
-        assert outcome == "unknown"
+    assert outcome == "unknown"

@@ -74,22 +74,24 @@ def test_they_destroy_no_paused_domain_that_qemus_own_migration_has_brought(clou
     alpha.agent.cli("migrate", "db1", "--to", "beta").check_returncode()
     if "emulator" in options:  # There pageferry cannot have QEMU take the disks.
         said = beta.agent.cli("migrate", "db1", "--to", "alpha")
-        assert said.returncode == 10 and "Resume it first" in said.stdout
-        beta.virsh("resume db1; suspend db1")
+        assert said.returncode == 5 and "Resume it first" in said.stderr
+        assert "Resume it first" in beta.agent.vms()["db1"].obstacle
+        beta.virsh("resume", "db1")
+        wait_until(lambda: not beta.agent.vms()["db1"].obstacle, "the agent to see it run")
+        beta.virsh("suspend", "db1")
     beta.agent.cli("migrate", "db1", "--to", "alpha").check_returncode()
     alpha.virsh("resume", "db1")
     domain.audit()
 
 
-@known_issue("QEMU 7.2 aborts when it migrates disks that it does not hold")
 def test_nor_does_another_command(cloud):
     alpha, beta = cloud.hosts("alpha", "beta", config=moving_by(MIGRATE))
     booted(cloud, vcpus=1, memory="small", emulator=NATIVE)
     alpha.virsh("suspend", "db1")
     alpha.agent.cli("migrate", "db1", "--to", "beta").check_returncode()
     beta.agent.cli("migrate", "db1", "--to", "alpha")
-    with the_known_issue():
-        assert "bdrv_inactivate_recurse" not in beta.domain_log("db1")
+    assert "bdrv_inactivate_recurse" not in beta.domain_log("db1")
+    assert beta.qemu("db1")
 
 
 def test_they_give_up_on_one_that_outruns_the_link_and_gets_no_postcopy(cloud):

@@ -10,8 +10,8 @@ Found by an independent tester.
 
 **Fix.** It asks by libvirt's name, and [the one rule for a domain's fate](../../decisions/domain-fate.md) knows a refusal from a "no". The order stays open while QEMU tells of a move.
 
-**What stays.** If a domain with another emulator was paused by its user, and libvirtd loses its connection at the very end, nothing here shows that the destination has a paused copy too. `test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too` shows that, and is expected to fail.
+**A paused domain with another emulator.** If libvirtd loses its connection at the very end, nothing here shows that the destination has a paused copy too. So a failed order of such a domain ends as `unknown`. `test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too` shows that.
 
-**What failed.** Such a QEMU tells nothing, and libvirtd shows the same state as after any other failure. So a build called every failed order of such a domain `unknown`. A drain whose first try had merely been refused then stopped with "may have been lost", where it would have tried again. That is far more common than the bug, and was undone. The destination cannot be asked instead, since it is out of reach in both cases.
+**Its cost.** Such a QEMU tells nothing, and libvirtd shows the same state as after any other failure. So a drain whose first try was merely refused stops with "may have been lost", where it would have tried again. That is far more common than the bug, and this cure was once undone for it. It came back because `failed` was a wrong answer, and the only other cure, to refuse all such domains, stops every drain that has one. The destination cannot be asked instead, since it is out of reach in both cases.
 
 **Tests.** `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` and `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` in [test_domain_fates.py](../../../tests/test_domain_fates.py). `DomainFate.*`.

@@ -305,7 +305,10 @@ DomainState Domains::last_state_of(const v1::Vm& domain) {
   }
   known_.with([&](Known& all) {
     auto one = all.find(name);
-    if (one == all.end() || !is_settled) return;
+    if (one == all.end()) return;
+    one->second.was_seen_running |=
+        answer == DomainState::kRunning && one->second.vm.pid() == domain.pid();
+    if (!is_settled) return;
     one->second.state = answer;
     one->second.state_from = written;
   });
@@ -341,6 +344,16 @@ std::optional<bool> Domains::has_arrived(const v1::Vm& domain) {
     if (Domain* one = find_in(all)) one->has_arrived = true;
   });
   return true;
+}
+
+bool Domains::may_not_have_run(const v1::Vm& domain) {
+  return known_.with([&](const Known& all) {
+    return std::ranges::any_of(all, [&](const auto& entry) {
+      const Domain& one = entry.second;
+      return one.vm.name() == domain.name() && one.vm.pid() == domain.pid() &&
+             one.has_arrived.has_value() && !one.was_seen_running;
+    });
+  });
 }
 
 DomainState Domains::state_of(const v1::Vm& domain) const {

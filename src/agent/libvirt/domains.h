@@ -69,6 +69,10 @@ class Domains {
   // if its QEMU was not started for one. It waits only a moment.
   std::optional<bool> has_arrived(const v1::Vm& domain);
 
+  // Whether its QEMU was started to take a domain from a stream, and libvirtd has not told this
+  // agent since that the guest runs. Such a QEMU may not hold its disks.
+  bool may_not_have_run(const v1::Vm& domain);
+
   // These two ask libvirtd, and wait for it.
   ownership::DomainState state_of(const v1::Vm& domain) const;
   ownership::DomainJob job_of(const v1::Vm& domain, const std::function<bool()>& is_moot) const;
@@ -102,6 +106,7 @@ class Domains {
     ownership::DomainState state{};
     std::optional<std::filesystem::file_time_type> state_from;  // The same for `state`.
     std::optional<bool> has_arrived;
+    bool was_seen_running = false;
   };
   using Known = std::map<std::string, Domain>;
   using Uuids = std::map<std::pair<std::string, pid_t>, Name>;  // By name and QEMU.

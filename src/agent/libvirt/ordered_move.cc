@@ -36,7 +36,7 @@ std::string reason_for(OrderVerdict verdict, const std::optional<std::string>& f
   if (verdict == OrderVerdict::kLeftInPostcopy)
     what = "has left the domain paused here, in a postcopy";
   if (verdict == OrderVerdict::kLeftPaused)
-    what = "has left the domain paused here, and it may run elsewhere";
+    what = "has left the domain paused here, and it may run elsewhere. The command " + what;
   if (verdict == OrderVerdict::kUnanswered)
     what = "may have left libvirtd moving the domain, which refuses to say. The command " + what;
   return printable("libvirt.migrate_command " + what);

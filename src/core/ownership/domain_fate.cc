@@ -26,13 +26,16 @@ Outcome join(const Transfer& transfer, const Order& order) {
   return is_proven && !is_a_stay(told) ? kCompleted : kUnknown;
 }
 
-// libvirt also gives a migration as the reason for the pause of a domain that was saved while it
-// was paused. So that counts only after a move that has got somewhere.
-std::optional<bool> may_move_after(Outcome outcome, bool was_carried, const Sighting& now) {
-  if (outcome != kUnknown && !(is_a_stay(outcome) && was_carried)) return true;
+std::optional<bool> may_move_after(Outcome outcome, const Transfer& transfer, const Sighting& now) {
+  if (outcome != kUnknown && !(is_a_stay(outcome) && transfer.carrier != kNobody)) return true;
   if (now.is_here == false || now.vcpus == Vcpus::kRunning || now.vcpus == Vcpus::kStoppedSince)
     return true;
-  if (now.state == DomainState::kPausedForMove || now.state == DomainState::kLeftInPostcopy)
+  // libvirt also gives a migration as the reason for the pause of a domain that was saved while it
+  // was paused. A move that found the guest stopped and failed in precopy has not paused it.
+  bool was_paused_already =
+      is_a_stay(outcome) && now.vcpus == Vcpus::kStoppedBefore && !transfer.had_blackout;
+  if ((now.state == DomainState::kPausedForMove && !was_paused_already) ||
+      now.state == DomainState::kLeftInPostcopy)
     return false;
   if (outcome == kUnknown && (now.vcpus != Vcpus::kUntold || libvirt_holds_it_paused(now)))
     return false;
@@ -60,7 +63,7 @@ DomainFate fate_of(const DomainEvidence& evidence) {
   return {.outcome = outcome,
           .is_left_paused = is_a_stay(outcome) && now.is_here != false &&
                             (now.vcpus == Vcpus::kStoppedByMove || is_by_libvirt),
-          .may_move_again = may_move_after(outcome, transfer && transfer->carrier != kNobody, now)};
+          .may_move_again = may_move_after(outcome, transfer.value_or(Transfer{}), now)};
 }
 
 OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) {
@@ -84,7 +87,9 @@ OrderVerdict judge_order(std::optional<Transfer> transfer, const Sighting& now) 
   if (now.vcpus == Vcpus::kRunning && (is_idle || (transfer && is_a_stay(transfer->outcome))))
     return kStayed;
   if (!is_idle || is_unanswered(now.state)) return kUnanswered;
-  return libvirt_holds_it_paused(now) ? kLeftPaused : kStayed;
+  // Only the adapter can tell that a paused domain was not sent whole before libvirt gave up.
+  bool may_be_sent = now.state == DomainState::kPaused && now.vcpus == Vcpus::kUntold && !transfer;
+  return libvirt_holds_it_paused(now) || may_be_sent ? kLeftPaused : kStayed;
 }
 
 Outcome outcome_of(OrderVerdict verdict) {

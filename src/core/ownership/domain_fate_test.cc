@@ -101,6 +101,17 @@ TEST(DomainFate, AGuestThatRunsMayAlwaysMove) {
   });
 }
 
+TEST(DomainFate, ADomainThatWasRestoredPausedMayMoveAgainAfterAFailureInPrecopy) {
+  const Sighting now{
+      .is_here = true, .vcpus = Vcpus::kStoppedBefore, .state = DomainState::kPausedForMove};
+  for (Transfer::Carrier carrier : {kPageferry, kQemu}) {
+    EXPECT_EQ(fate_of({Transfer{carrier, kFailed}, {}, now}).may_move_again, true);
+    EXPECT_EQ(fate_of({Transfer{carrier, kUnknown}, {}, now}).may_move_again, false);
+  }
+  const Transfer late{.carrier = kPageferry, .outcome = kFailed, .had_blackout = true};
+  EXPECT_EQ(fate_of({late, {}, now}).may_move_again, false);
+}
+
 TEST(DomainFate, SoundMovesEndAsTheyWent) {
   for (Transfer::Carrier carrier : {kPageferry, kQemu}) {
     for (Outcome outcome : {kCompleted, kFailed}) {
