@@ -6,12 +6,10 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "os/library_thread.h"
 #include "vmm/library/shortage.h"
 
 namespace pageferry::vmm {
-
-// Starts a thread that takes none of the signals that are sent to the process: those are the VMM's.
-std::thread start_library_thread(const char* name, std::move_only_function<void()> body);
 
 // Runs jobs one at a time, in order.
 class CallbackThread {

@@ -1,26 +1,13 @@
 #pragma once
 
 #include <exception>
-#include <new>
-#include <thread>
 
 #include "base/result.h"
-#include "base/units.h"
+#include "os/library_thread.h"
 
 // The standard library throws when it runs out of memory or threads. That must neither reach a
 // caller in C, nor end the process that runs the VM.
 namespace pageferry::vmm {
-
-// Repeats `call` until it has had the memory that it needs.
-auto retry_if_short(auto call) {
-  for (;;) {
-    try {
-      return call();
-    } catch (const std::bad_alloc&) {
-      std::this_thread::sleep_for(2ms);
-    }
-  }
-}
 
 // `call` returns a Result, which becomes an error.
 auto fail_if_short(auto call) -> decltype(call()) {
