@@ -2,8 +2,9 @@
 
 import pytest
 import test_libvirt
+from bare_domains import firmware_only
 from known import known_issue, the_known_issue
-from libvirt import Domain, Move
+from libvirt import Move
 from rig import wait_until
 from rig.units import MiB
 from test_libvirt import CRAWL, booted, held_at_the_offer, moved
@@ -11,19 +12,6 @@ from test_libvirt_postcopy_orders import ORDER, was_ordered
 
 pytestmark = pytest.mark.heavy
 cloud = test_libvirt.cloud
-
-WITHOUT_A_GUEST = """<domain type='qemu'><name>$name</name><memory unit='MiB'>$mib</memory>
-<memoryBacking>$backing</memoryBacking><os><type machine='pc-q35-7.2'>hvm</type></os>
-<devices><emulator>$emulator</emulator>$devices</devices></domain>"""
-
-
-def firmware_only(cloud, more_backing="", **options):
-    domain = Domain(cloud, **options)
-    domain.fields["backing"] += more_backing
-    domain.template = cloud.storage / "template"
-    domain.template.write_text(WITHOUT_A_GUEST)
-    cloud.members[0].virsh("create", domain.xml())
-    return domain
 
 
 def await_attach(host):

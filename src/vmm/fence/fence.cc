@@ -1,13 +1,11 @@
 #include "vmm/fence/fence.h"
 
 #include <sys/stat.h>
-#include <unistd.h>
 
 #define XXH_INLINE_ALL  // A VMM need not link that library for this.
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <filesystem>
 #include <thread>
 
@@ -21,7 +19,6 @@ using Error::Kind::kPending;
 using Error::Kind::kRefused;
 using Kind = MarkFile::Kind;
 
-constexpr char kUsualDirectory[] = "/var/lib/pageferry-fence";
 // NFS frees the locks of a host that it has lost after 90 s.
 constexpr Duration kPatienceOfAFreshCopy = 120s;
 constexpr Duration kBetweenTries = 10ms;
@@ -50,11 +47,6 @@ bool is_image_at(const MarkFile& file, const std::string& path) {
 }
 
 }  // namespace
-
-std::string find_directory() {
-  if (const char* named = ::secure_getenv("PAGEFERRY_FENCE")) return named;
-  return ::access(kUsualDirectory, F_OK) != 0 && errno == ENOENT ? "" : kUsualDirectory;
-}
 
 Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory)
     : name_(std::move(name)),
@@ -113,6 +105,12 @@ void Fence::update_reservations() {
 }
 
 Result<> Fence::take_to_boot() {
+  if (Result<> mounted = check_is_mounted(own_file_); !mounted) {
+    return fail(kRefused,
+                "the fence of {} cannot be used: {}. Mount the shared directory there, or remove "
+                "the mount point to go without",
+                name_, mounted.error().message);
+  }
   for (;; std::this_thread::sleep_for(kPatienceForHolder)) {
     PF_TRY(take());
     if (!has_met_new_holder()) return {};
@@ -145,6 +143,7 @@ Result<> Fence::take_image(const std::string& image) {
 }
 
 Result<> Fence::take_to_open(const std::string& image) {
+  is_booting_ = true;
   if (!image.empty()) PF_TRY(take_image(image));
   PF_TRY(take_to_boot());
   ScopedLock lock(mutex_);
@@ -287,6 +286,17 @@ bool Fence::are_images_guarded() {
 Result<> Fence::check() {
   ScopedLock lock(mutex_);
   return state_ == State::kStopped ? look_at_all() : Result<>();
+}
+
+Result<> Fence::rehearse_start() {
+  ScopedLock lock(mutex_);
+  if (state_ != State::kStopped) return {};
+  PF_TRY(look_at_all());
+  Result<> rehearsed = at_each_place([this](Place& place) {
+    return place.entry.has_rival(place.last_seen) ? take_at(place) : Result<>();
+  });
+  unlock_unheld();
+  return rehearsed;
 }
 
 Result<> Fence::take() {
@@ -480,7 +490,7 @@ Result<> Fence::renew() {
     }
     if (is_fresh) is_fresh = check_fresh(place);
   }
-  sum_up_troubles();
+  unlock_unheld();
   return is_fresh;
 }
 
@@ -521,149 +531,6 @@ Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step) {
   return {};
 }
 
-// A VMM may lose its right to open an image that it has open, but not that to the directory.
-Result<> Fence::judge(Place& place, const Result<>& step) const {
-  PF_TRY(check_fresh(place));
-  if (step || step.error().kind == kRefused || step.error().kind == kPending) return step;
-  place.note(step);
-  place.file.doubt();
-  const bool is_shut_out = step.error().kind == Error::Kind::kInvalid && place.names_copy &&
-                           place.file.kind() == Kind::kOwnFile;
-  if (step.error().kind != kFailed && !is_shut_out) return {};
-  return fail("the fence of {} cannot be used: {}. Mend that storage, or unmount it to go without",
-              name_, place.trouble);
-}
-
-Result<> Fence::look_at(Place& place) const {
-  const MarkFile::Look seen = PF_TRY(place.file.look(vm_));
-  PF_TRY(learn(place, seen.mark));
-  if (seen.holder == MarkFile::Holder::kAnotherVmm) return refuse_as_locked(place);
-  if (!place.entry.has_rival(seen.mark)) return {};
-  if (seen.holder == MarkFile::Holder::kAReader && !place.names_copy) {
-    return fail(
-        kRefused,
-        "{} would run twice if it runs elsewhere, which a reader's lock on all of {} hides. "
-        "Try again once that reader, such as a backup, has ended",
-        name_, place.file.path());
-  }
-  return seen.is_writable ? Result<>() : fail("{} cannot be written", place.file.path());
-}
-
-Result<> Fence::look_below(Place& place) const {
-  const Mark mark = PF_TRY(place.file.look(vm_)).mark;
-  if (!place.first_seen) place.first_seen = mark.only_copies();
-  return learn(place, mark);
-}
-
-// A mark that takes no write holds nobody up, unless another copy's fate hangs on that write.
-Result<> Fence::update(Place& place, Purpose purpose,
-                       const std::function<void(Mark&)>& change) const {
-  PF_TRY(lock(place));
-  MarkFile::Turn turn = PF_TRY(place.file.await_turn());
-  const Mark found = PF_TRY(place.file.read());
-  PF_TRY(learn(place, found));
-  if (purpose == Purpose::kRehearsal) PF_TRY(check_no_other_lock(place, found));
-  const bool matters = purpose == Purpose::kPause ? place.names_copy : place.entry.has_rival(found);
-  Mark mark = found;
-  change(mark);
-  place.owes_flush |= matters && purpose == Purpose::kRun;
-  if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
-    Result<> written = place.file.write(mark);
-    if (!written && matters) written.error().kind = kFailed;
-    PF_TRY(written);
-  }
-  turn.reset();
-  if (place.owes_flush) PF_TRY(place.file.flush());
-  place.owes_flush = false;
-  // Without a mark, nothing shows that there is room for one by now.
-  if (Result<> sound = place.file.check_is_sound(); !sound || mark != Mark()) place.note(sound);
-  return learn(place, mark);
-}
-
-// The mark is written back as it is. Storage whose writes hang then holds this copy up here, before
-// it has made the others stale anywhere.
-Result<> Fence::take_at(Place& place) const {
-  return update(place, Purpose::kRehearsal, [](Mark&) {});
-}
-
-Result<> Fence::note_pause_at(Place& place) const {
-  return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_pause(mark); });
-}
-
-Result<> Fence::note_run_at(Place& place) const {
-  Result<> noted = update(place, Purpose::kRun, [&](Mark& mark) {
-    place.entry.note_run(mark);
-    if (place.is_lent) mark.note_loan(vm_);
-  });
-  // Locks that appear later are another QEMU's.
-  if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage &&
-      place.file.is_open() && !place.is_left_unguarded)
-    place.is_left_unguarded = !place.file.is_guarded_by_qemu();
-  return noted;
-}
-
-Result<> Fence::lock(Place& place) const {
-  auto is_held = [](const Result<>& locked) { return !locked && locked.error().kind == kRefused; };
-  Result<> locked = place.file.lock(vm_);
-  if (!is_held(locked)) return locked;
-  Result<> looked = look_at(place);
-  if (!looked && looked.error().kind != Error::Kind::kNotFound) return looked;
-  locked = place.file.lock(vm_, /*beside_a_reader=*/true);
-  return is_held(locked) ? refuse_as_locked(place) : locked;
-}
-
-// A copy stays stale until an operator removes the mark.
-Result<> Fence::learn(Place& place, const Mark& mark) const {
-  Move move = move_.load();
-  if (place.file.kind() == Kind::kBackingImage) move.began_unix_ms = 0;  // It names no state.
-  place.entry.set_move(move);
-  const bool was_removed = mark.latest(vm_) == nullptr && !mark.is_full();
-  if (place.entry.follow(mark) ||
-      (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {
-    place.stale_on = place.file.file_system();
-  } else if (place.stale_on && (was_removed || place.entry.is_cleared_by(mark)) &&
-             place.stale_on == place.file.file_system()) {
-    place.stale_on.reset();
-  }
-  place.names_copy = place.entry.is_in(mark);
-  place.last_seen = mark;
-  place.copies_below = mark.find_below(vm_, place.entry.digest());
-  return check_fresh(place);
-}
-
-Result<> Fence::check_fresh(const Place& place) const {
-  if (!place.stale_on) return {};
-  return fail(kRefused,
-              "{} would run twice: this copy is stale, since the mark of {} shows a later run",
-              name_, place.file.path());
-}
-
-// A VMM that runs the VM may have another lock in place of the VM's. A copy that the mark names
-// need not care, since that run has made it stale.
-Result<> Fence::check_no_other_lock(const Place& place, const Mark& mark) const {
-  if (place.names_copy || place.file.kind() != Kind::kImage || !place.entry.has_rival(mark))
-    return {};
-  if (mark.find_fresh(vm_, Copy::kLentLock) != nullptr) {
-    return fail(kRefused,
-                "{} would run twice: the mark of {} says that another VMM is resuming it. If that "
-                "one has died, remove the mark",
-                name_, place.file.path());
-  }
-  const Mark copies = mark.only_copies();
-  const Mark::Entry* latest = copies.latest(vm_);
-  const WholeLock found = place.file.whole_lock(vm_);
-  const bool is_anothers =
-      found.is_used
-          ? !found.is_the_vmms && latest != nullptr && latest->whole_lock().is_the_vmms
-          : image_locks_ == ImageLocks::kTheVmms && place.file.is_guarded_by_another_qemu(vm_);
-  return is_anothers ? refuse_as_locked(place) : Result<>();
-}
-
-Result<> Fence::refuse_as_locked(const Place& place) const {
-  return fail(place.names_copy ? kPending : kRefused,
-              "{} would run twice: another VMM has locked {}", name_, place.file.path());
-}
-
 Result<> Fence::look_at_all() {
   Result<> seen = at_each_place([this](Place& place) { return look_at(place); });
   sum_up_troubles();
@@ -682,6 +549,7 @@ Result<> Fence::note_run() {
   PF_TRY(at_each_place([this](Place& place) { return note_run_at(place); }));
   state_ = State::kRunning;
   has_copy_ = true;
+  is_booting_ = false;
   return {};
 }
 
@@ -704,7 +572,7 @@ bool Fence::holds(const Place& place) const {
   if (place.file.kind() == Kind::kBackingImage || place.is_lent) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
   return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
-         place.is_left_unguarded || is_pausing_;
+         place.is_left_unguarded || place.owes_run || is_pausing_;
 }
 
 void Fence::unlock_unheld() {

@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/synchronized.h"
 #include "base/units.h"
+#include "vmm/fence/directory.h"
 #include "vmm/fence/mark_file.h"
 #include "vmm/fence/own_entry.h"
 
@@ -18,9 +19,6 @@
 // hosts share. No agent takes part. docs/fence.md has the rules, and lab/model/fence.pml checks
 // them.
 namespace pageferry::fence {
-
-// $PAGEFERRY_FENCE, or else /var/lib/pageferry-fence if that is there. Otherwise it is empty.
-std::string find_directory();
 
 // One VMM's part. Any thread may use it. All methods but why_none() wait for the storage, however
 // slow. They pass over a place that can keep no mark, but fail at one whose mark cannot be read, or
@@ -87,7 +85,10 @@ class Fence {
   bool are_images_guarded();
   // Whether this copy could start now.
   Result<> check();
-  // The same, and if so, nothing else can start before let_go() or handle_stop(). A copy that the
+  // The same, and it tries each write that a start would need. Call it where a start can still be
+  // refused.
+  Result<> rehearse_start();
+  // As check(), and if so, nothing else can start before let_go() or handle_stop(). A copy that the
   // mark calls fresh waits for the lock, whose holder has not run the VM and may only be slow.
   Result<> take();
   void let_go();
@@ -134,6 +135,7 @@ class Fence {
     Mark last_seen;
     bool names_copy = false;
     bool owes_flush = false;
+    bool owes_run = false;  // The mark calls others fresh although this copy has run.
     bool is_lent = false;
     bool is_suspected = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
@@ -151,6 +153,7 @@ class Fence {
   Result<> look_at(Place& place) const;
   enum class Purpose : uint8_t { kPause, kRehearsal, kRun };
   Result<> update(Place& place, Purpose purpose, const std::function<void(Mark&)>& change) const;
+  bool may_go_without_room(const Place& place, Purpose purpose) const;
   Result<> look_below(Place& place) const;
   Result<> take_at(Place& place) const;
   Result<> note_pause_at(Place& place) const;
@@ -185,6 +188,7 @@ class Fence {
   Synchronized<std::string> why_none_;
   Synchronized<Move> move_;
   std::atomic<bool> is_given_up_ = false;
+  std::atomic<bool> is_booting_ = false;  // From take_to_open() until the VM has run.
   std::atomic<bool> has_fragile_disks_ = false;
 
   CheckedMutex mutex_;

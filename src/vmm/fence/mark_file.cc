@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "os/wait.h"
+#include "vmm/fence/directory.h"
 #include "vmm/fence/own_locks.h"
 
 namespace pageferry::fence {
@@ -55,6 +56,7 @@ std::unexpected<Error> MarkFile::fail_at(const char* step) const {
 
 // Storage that cannot be written can still show that a copy is stale.
 Result<MarkFile> MarkFile::open() const {
+  if (kind_ == Kind::kOwnFile) PF_TRY(check_is_mounted(path_));
   // Merely to open a device has udev probe it.
   struct stat about{};
   const bool is_there = ::stat(path_.c_str(), &about) == 0;

@@ -209,7 +209,7 @@ Result<> RunFence::admit_cont() {
   gate_.await("start");
   follow_disks();
   PF_TRY(check_origin());
-  return check();
+  return rehearse_start();
 }
 
 // A stream's name is the nanosecond at which the guest's clock has stopped, which it carries.

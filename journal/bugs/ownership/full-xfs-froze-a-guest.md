@@ -1,0 +1,25 @@
+# On a full XFS a guest froze in its move, and could not boot
+
+**Fixed.** Cost: QEMU's own migration writes each mark once more in its pause. While the storage is full, the VM is listed as unfenced.
+
+With a preallocated image on a full XFS, `virsh migrate` by QEMU's own migration hung with the guest stopped on both hosts. So did a move by pageferry whose storage filled in the pause. Other moves failed, and boots were refused.
+
+**Cause.** The fence assumed that a mark which exists needs no room. That holds on ext4. XFS reserves blocks for every change of an attribute. And `cont` only read the mark, so the write first failed where QEMU can no longer be told no.
+
+**What a full XFS allows,** tried on a loop device:
+
+| | |
+| --- | --- |
+| Rewriting the attribute, with the same size | `ENOSPC` |
+| Adding one of one byte | `ENOSPC` |
+| Removing it | `ENOSPC`, so the documented way out did not work either |
+| Setting the file's times, and taking locks | Work |
+
+**Fix.** A QEMU whose image can be opened and locked, but takes no new mark, goes on. It keeps the VM's lock while it runs, and the thread that renews the lock writes the mark once there is room.
+A boot is still refused where the missing write could leave another copy fresh: beside a fresh saved state, or on an image that QEMU does not lock. `cont` now rehearses the writes that the start needs, so it fails where it used to hang.
+
+**Weighed, and not built.** Blocks kept past the image's end and freed on demand: a neighbour that is waiting for room takes them first, and it changes the user's file.
+
+**What is left.** A VMM other than QEMU still waits or is refused. A file from `virsh save` stays fresh if its restored domain ends before there is room.
+
+**Tests.** [test_fence_on_full_xfs.py](../../../tests/test_fence_on_full_xfs.py), on a real XFS.
