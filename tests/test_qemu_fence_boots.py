@@ -6,6 +6,7 @@ import subprocess
 import pytest
 import test_qemu_fence_stops
 from counting import Counting
+from images import unfenced_drive
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from test_qemu_fence import move_on
@@ -45,7 +46,7 @@ def test_under_pageferry_run(rig, a, b, qemu, directory):
 @pytest.mark.parametrize("agent", ["runs", "is down"])
 def test_nor_has_one_that_only_the_agent_refuses(rig, a, b, agent):
     image = create(rig.directory / "disk.qcow2")
-    options = "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio"
+    options = unfenced_drive(image)
     first = Counting(rig, a, QEMU, *options)
     (vm := move_on(rig, a, b, QEMU, options)).await_counting()
     assert vm.human("drive_del virtio0") == ""  # As if the storage had no locks.
@@ -77,7 +78,7 @@ def test_nor_has_one_that_only_the_mark_on_its_image_refuses(rig, a, b, qemu, wa
 
 def test_nor_has_a_second_one_on_the_same_host(rig, a):
     image = create(rig.directory / "disk.qcow2")
-    vm = Counting(rig, a, QEMU, "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio")
+    vm = Counting(rig, a, QEMU, *unfenced_drive(image))
     vm.await_counting()
     assert vm.human("drive_del virtio0") == ""
     before = make_look_in_use(image)

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from counting import Counting
+from images import unfenced_drive
 from qemu.versions import QEMU
 from rig import wait_until
 from test_boot_guard import await_no_notice
@@ -71,8 +72,7 @@ def test_a_boot_that_is_refused_for_its_missing_fence_writes_nothing(rig, monkey
     fence = share_a_fence(rig, monkeypatch)
     a, b, image = rig.host("a"), rig.host("b"), rig.directory / "disk.qcow2"
     subprocess.check_call(["qemu-img", "create", "-qfqcow2", "-olazy_refcounts=on", image, "64M"])
-    # blkdebug stands for storage without attributes.
-    options = "-drive", f"file=blkdebug::{image},format=qcow2,if=virtio,file.image.locking=off"
+    options = unfenced_drive(image)
     (mount := rig.directory / "mount").symlink_to(fence)
     with monkeypatch.context() as patch:
         patch.setenv("PAGEFERRY_FENCE", str(mount))
