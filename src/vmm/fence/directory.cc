@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -25,7 +24,7 @@ std::optional<uint64_t> mount_of(const char* path) {
 
 std::string find_directory() {
   if (const char* named = ::secure_getenv(kVariable)) return named;
-  return ::access(kUsualDirectory, F_OK) != 0 && errno == ENOENT ? "" : kUsualDirectory;
+  return !mount_of(kUsualDirectory) && errno == ENOENT ? "" : kUsualDirectory;
 }
 
 // If the directory cannot be looked at, opening the file says why.

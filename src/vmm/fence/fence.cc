@@ -1,7 +1,5 @@
 #include "vmm/fence/fence.h"
 
-#include <sys/stat.h>
-
 #define XXH_INLINE_ALL  // A VMM need not link that library for this.
 #include <xxhash.h>
 
@@ -17,7 +15,7 @@ namespace {
 using Error::Kind::kFailed;
 using Error::Kind::kPending;
 using Error::Kind::kRefused;
-using Kind = MarkFile::Kind;
+using Kind = MarkStore::Kind;
 
 // NFS frees the locks of a host that it has lost after 90 s.
 constexpr Duration kPatienceOfAFreshCopy = 120s;
@@ -34,13 +32,14 @@ std::string own_file_in(const std::string& directory, const std::string& name, u
                      ticket != 0 ? fmt::format("@{:016x}", ticket) : "");
 }
 
-// 0 if it is not known.
-ino_t inode_of(const std::string& path) {
-  struct stat about{};
-  return ::stat(path.c_str(), &about) == 0 ? about.st_ino : 0;
+// The next VMM may want the lock as soon as this one has stopped its guest.
+std::shared_ptr<BoundedStore> open_own_file(const std::string& path) {
+  if (path.empty()) return nullptr;
+  return std::make_shared<BoundedStore>(std::make_unique<MarkFile>(Kind::kOwnFile, path),
+                                        Patience{.to_let_go = 1s});
 }
 
-bool is_image_at(const MarkFile& file, const std::string& path) {
+bool is_image_at(const MarkStore& file, const std::string& path) {
   std::error_code error;
   return file.kind() != Kind::kOwnFile &&
          (file.path() == path || std::filesystem::equivalent(file.path(), path, error));
@@ -48,12 +47,33 @@ bool is_image_at(const MarkFile& file, const std::string& path) {
 
 }  // namespace
 
-Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory)
+Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory,
+             OpenStore open_other)
     : name_(std::move(name)),
       vm_(static_cast<uint32_t>(digest_of(std::as_bytes(std::span(name_))))),
       image_locks_(locks),
-      own_file_(own_file_in(directory, name_, ticket)) {
-  if (!own_file_.empty()) places_.push_back({MarkFile(Kind::kOwnFile, own_file_), OwnEntry(vm_)});
+      open_other_(std::move(open_other)),
+      own_file_(open_own_file(own_file_in(directory, name_, ticket))) {
+  if (!own_file_) return;
+  own_file_->may_go_without(locks == ImageLocks::kTheVmms);
+  places_.push_back({own_file_, OwnEntry(vm_)});
+}
+
+// A guest waits for its image files itself. The fence's calls there end when the guest's would.
+std::shared_ptr<MarkStore> Fence::open_image(Kind kind, const std::string& path) const {
+  std::unique_ptr<MarkStore> other = open_other_ ? open_other_(kind, path, vm_) : nullptr;
+  if (other) return std::make_shared<BoundedStore>(std::move(other), Patience());
+  return std::make_shared<MarkFile>(kind, path);
+}
+
+// QEMU has locks of its own only on files.
+Fence::Place& Fence::add_image(Kind kind, const std::string& path) {
+  std::shared_ptr<MarkStore> file = open_image(kind, path);
+  const WholeLock seen =
+      image_locks_ == ImageLocks::kOurs ? file->find_whole_lock(vm_) : WholeLock();
+  Place& place = places_.emplace_back(std::move(file), OwnEntry(vm_, seen));
+  place.is_left_unguarded = kind == Kind::kImage && !place.file->is_file();
+  return place;
 }
 
 void Fence::set_disks(const std::vector<std::string>& paths,
@@ -61,41 +81,38 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   ScopedLock lock(mutex_);
   auto paths_of = [&](Kind kind) -> auto& { return kind == Kind::kImage ? paths : backing; };
   auto is_among = [](const auto& list, const Place& place) {
-    return std::ranges::count(list, place.file.path()) > 0;
+    return std::ranges::count(list, place.file->path()) > 0;
   };
   // A running VM has been given another file of that name, whose mark tells of another past.
   const bool runs = state_ == State::kRunning;
   std::erase_if(places_, [&](const Place& place) {
-    if (!runs || place.inode == 0 || place.stale_on || place.file.kind() != Kind::kImage)
+    if (!runs || place.identity == 0 || place.stale_on || place.file->kind() != Kind::kImage)
       return false;
-    const ino_t found = inode_of(place.file.path());
-    return found != 0 && found != place.inode;
+    const uint64_t found = place.file->identity();
+    return found != 0 && found != place.identity;
   });
   // No snapshot or block job may make a stale copy fresh, so a former top is still looked at.
   for (Place& place : places_) {
-    if (place.file.kind() != Kind::kImage || is_among(paths, place)) continue;
-    place.file.unlock();
-    place.file = MarkFile(Kind::kBackingImage, place.file.path());
+    if (place.file->kind() != Kind::kImage || is_among(paths, place)) continue;
+    place.file->unlock();
+    place.file = open_image(Kind::kBackingImage, place.file->path());
   }
   std::erase_if(places_, [&](const Place& place) {
-    return place.file.kind() == Kind::kBackingImage && !place.stale_on &&
+    return place.file->kind() == Kind::kBackingImage && !place.stale_on &&
            (is_among(paths, place) || !is_among(backing, place));  // Below a filter it is in both.
   });
   // Under a second name a file would be found locked, by ourselves.
   for (Kind kind : {Kind::kImage, Kind::kBackingImage}) {
     for (const std::string& path : paths_of(kind)) {
-      auto is_it = [&](const Place& place) { return is_image_at(place.file, path); };
+      auto is_it = [&](const Place& place) { return is_image_at(*place.file, path); };
       if (std::ranges::any_of(places_, is_it)) continue;
-      MarkFile file(kind, path);
-      const WholeLock seen =
-          image_locks_ == ImageLocks::kOurs ? file.find_whole_lock(vm_) : WholeLock();
-      places_.push_back({std::move(file), OwnEntry(vm_, seen)});
+      add_image(kind, path);
       if (kind == Kind::kImage) came_unnamed_ = false;  // This one may be shared.
     }
   }
   for (Place& place : places_) {
-    if (place.inode == 0 && place.file.kind() == Kind::kImage)
-      place.inode = inode_of(place.file.path());
+    if (place.identity == 0 && place.file->kind() == Kind::kImage)
+      place.identity = place.file->identity();
   }
 }
 
@@ -105,7 +122,7 @@ void Fence::update_reservations() {
 }
 
 Result<> Fence::take_to_boot() {
-  if (Result<> mounted = check_is_mounted(own_file_); !mounted) {
+  if (Result<> mounted = check_is_mounted(own_file_ ? own_file_->path() : ""); !mounted) {
     return fail(kRefused,
                 "the fence of {} cannot be used: {}. Mount the shared directory there, or remove "
                 "the mount point to go without",
@@ -126,7 +143,7 @@ bool Fence::has_met_new_holder() {
     if (const Mark::Entry* pause = place.last_seen.find_pause(vm_))
       met_holders_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
     // QEMU's own locks on an image are never taken again.
-    if (place.file.kind() != Kind::kOwnFile && image_locks_ != ImageLocks::kOurs) continue;
+    if (place.file->kind() != Kind::kOwnFile && image_locks_ != ImageLocks::kOurs) continue;
     const Mark copies = place.last_seen.only_copies();
     const Mark::Entry* last = copies.latest(vm_);
     if (last != nullptr && last->is_stale == 0) met_holders_.insert(last->copy.number);
@@ -136,10 +153,10 @@ bool Fence::has_met_new_holder() {
 
 Result<> Fence::take_image(const std::string& image) {
   ScopedLock lock(mutex_);
-  auto is_it = [&](const Place& place) { return is_image_at(place.file, image); };
+  auto is_it = [&](const Place& place) { return is_image_at(*place.file, image); };
   if (std::ranges::any_of(places_, is_it)) return {};
-  places_.push_back({MarkFile(Kind::kImage, image), OwnEntry(vm_)});
-  return judge(places_.back(), take_at(places_.back()));
+  Place& place = add_image(Kind::kImage, image);
+  return judge(place, take_at(place));
 }
 
 Result<> Fence::take_to_open(const std::string& image) {
@@ -147,7 +164,7 @@ Result<> Fence::take_to_open(const std::string& image) {
   if (!image.empty()) PF_TRY(take_image(image));
   PF_TRY(take_to_boot());
   ScopedLock lock(mutex_);
-  auto is_reserved = [this](const Place& place) { return place.file.is_reserved(vm_); };
+  auto is_reserved = [this](const Place& place) { return place.file->is_reserved(vm_); };
   if (std::ranges::none_of(places_, is_reserved)) return {};
   return fail(kRefused,
               "{} would run twice: another VMM has it stopped or paused, and to open its images "
@@ -158,11 +175,11 @@ Result<> Fence::take_to_open(const std::string& image) {
 void Fence::probe() {
   ScopedLock lock(mutex_);
   for (Place& place : places_) {
-    place.note(place.file.kind() == Kind::kBackingImage ? look_below(place) : place.file.probe());
+    place.note(place.file->kind() == Kind::kBackingImage ? look_below(place) : place.file->probe());
   }
   for (Place& top : places_) {
-    if (top.file.kind() != Kind::kImage || top.probed || !count_copies_below()) continue;
-    if (Result<MarkFile::Look> seen = top.file.look(vm_)) top.probed = seen->mark;
+    if (top.file->kind() != Kind::kImage || top.probed || !count_copies_below()) continue;
+    if (Result<MarkStore::Look> seen = top.file->look(vm_)) top.probed = seen->mark;
   }
   sum_up_troubles();
 }
@@ -171,7 +188,7 @@ void Fence::probe() {
 bool Fence::has_missed_last_run(uint64_t move) {
   ScopedLock lock(mutex_);
   return std::ranges::none_of(places_, [&](const Place& place) {
-    const Kind kind = place.file.kind();
+    const Kind kind = place.file->kind();
     const auto to_name = kind == Kind::kOwnFile ? std::optional(move) : std::nullopt;
     return kind != Kind::kBackingImage && place.trouble.empty() &&
            place.last_seen.shows_last_run(vm_, to_name);
@@ -200,7 +217,7 @@ Result<> Fence::handle_saved(std::span<const std::byte> state) {
   Result<> noted = at_each_place([&](Place& place) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       place.entry.note_save(mark, digest);
-      if (below && place.file.kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
+      if (below && place.file->kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
     });
   });
   if (noted) {
@@ -236,7 +253,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
 std::optional<uint32_t> Fence::count_copies_below() const {
   std::optional<uint32_t> sum;
   for (const Place& place : places_) {
-    if (place.file.kind() != Kind::kBackingImage) continue;
+    if (place.file->kind() != Kind::kBackingImage) continue;
     if (!place.first_seen) return {};
     sum = sum.value_or(0) + place.first_seen->count_copies(vm_);
   }
@@ -254,11 +271,11 @@ Result<> Fence::check_below_as_saved() {
   if (std::ranges::none_of(places_, knew_fewer)) return {};
   auto may_have_been_booted = [&](const Place& one) {
     return one.first_seen && one.first_seen->count_copies(vm_) > 0 &&
-           !one.file.is_unchanged_since(move_.load().began_unix_ms);
+           !one.file->is_unchanged_since(move_.load().began_unix_ms);
   };
   const auto booted = std::ranges::find_if(places_, may_have_been_booted);
   if (booted == places_.end()) return {};
-  booted->stale_on = booted->file.file_system();
+  booted->stale_on = booted->file->file_system();
   return check_fresh(*booted);
 }
 
@@ -266,7 +283,7 @@ Result<> Fence::check_not_stale() {
   ScopedLock lock(mutex_);
   if (state_ != State::kStopped) return {};
   for (Place& place : places_) {
-    std::ignore = place.file.kind() == Kind::kBackingImage ? look_below(place) : look_at(place);
+    std::ignore = place.file->kind() == Kind::kBackingImage ? look_below(place) : look_at(place);
     PF_TRY(check_fresh(place));
   }
   return {};
@@ -278,8 +295,8 @@ Result<> Fence::check_may_close() { return are_images_guarded() ? Result<>() : c
 bool Fence::are_images_guarded() {
   ScopedLock lock(mutex_);
   return state_ != State::kStopped || std::ranges::none_of(places_, [this](Place& place) {
-           return place.file.kind() == Kind::kImage &&
-                  (place.is_left_unguarded || !place.file.finds_qemus_locks() || !look_at(place));
+           return place.file->kind() == Kind::kImage &&
+                  (place.is_left_unguarded || !place.file->finds_qemus_locks() || !look_at(place));
          });
 }
 
@@ -416,7 +433,7 @@ Result<> Fence::follow_stream(std::span<const std::byte> name) {
   if (knows_origin_) return {};
   const uint64_t digest = digest_of(name);
   Result<> seen = at_each_place([&](Place& place) -> Result<> {
-    const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+    const Mark mark = PF_TRY(place.file->look(vm_)).mark;
     const Mark::Entry* entry = mark.find(vm_, {.digest = digest});
     if (entry != nullptr && entry->is_stale != 0) {
       place.entry = OwnEntry(vm_, place.entry.whole_lock());
@@ -470,22 +487,32 @@ void Fence::handle_plug() {
   if (has_copy_) name_copy_where_missing();
 }
 
+std::vector<std::shared_ptr<MarkStore>> Fence::stores_to_renew() {
+  ScopedLock lock(mutex_);
+  std::vector<std::shared_ptr<MarkStore>> stores;
+  for (const Place& place : places_) {
+    if (place.file == own_file_ || (state_ == State::kRunning && !place.file->is_file()))
+      stores.push_back(place.file);
+  }
+  return stores;
+}
+
 Result<> Fence::renew() {
-  // A directory that hangs does so here, where it holds up no other thread of a VM that runs.
-  if (!own_file_.empty()) std::ignore = MarkFile(Kind::kOwnFile, own_file_).probe();
+  // A directory or a Ceph that hangs does so here, where it holds up no other thread.
+  for (const std::shared_ptr<MarkStore>& store : stores_to_renew()) std::ignore = store->probe();
   ScopedLock lock(mutex_);
   if (state_ != State::kRunning) return {};
   Result<> is_fresh;
   const bool is_open_below = std::ranges::any_of(places_, &Place::is_left_unguarded);
   for (Place& place : places_) {
     const bool is_suspected = std::exchange(place.is_suspected, false);
-    if (is_open_below && place.file.kind() == Kind::kBackingImage) {
+    if (is_open_below && place.file->kind() == Kind::kBackingImage) {
       std::ignore = look_below(place);
-    } else if (is_suspected && place.file.kind() == Kind::kImage) {
+    } else if (is_suspected && place.file->kind() == Kind::kImage) {
       // Under that lock nothing else has run, and the mark has come with a backup.
-      if (place.file.lacks_own_qemus_lock()) std::ignore = look_at(place);
+      if (place.file->lacks_own_qemus_lock()) std::ignore = look_at(place);
     } else if (holds(place)) {
-      place.file.doubt();
+      place.file->doubt();
       if (Result<> noted = note_run_at(place); !noted) place.note(noted);
     }
     if (is_fresh) is_fresh = check_fresh(place);
@@ -500,8 +527,8 @@ bool Fence::suspects_later_run() {
   {
     ScopedLock lock(mutex_);
     for (const Place& place : places_) {
-      if (state_ == State::kRunning && place.file.kind() == Kind::kImage && !holds(place))
-        images.emplace_back(place.file.path(), place.entry);
+      if (state_ == State::kRunning && place.file->kind() == Kind::kImage && !holds(place))
+        images.emplace_back(place.file->path(), place.entry);
     }
   }
   std::erase_if(images, [](auto& image) {
@@ -516,7 +543,7 @@ bool Fence::suspects_later_run() {
 bool Fence::holds_lock_on(Kind kind) {
   ScopedLock lock(mutex_);
   return std::ranges::any_of(places_, [&](const Place& place) PF_REQUIRES(mutex_) {
-    return place.file.kind() == kind && holds(place);
+    return place.file->kind() == kind && place.file->is_file() && holds(place);
   });
 }
 
@@ -524,7 +551,7 @@ bool Fence::holds_lock_on(Kind kind) {
 Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step) {
   for (Place& place : places_) {
     Result<> passed =
-        judge(place, place.file.kind() == Kind::kBackingImage ? look_below(place) : step(place));
+        judge(place, place.file->kind() == Kind::kBackingImage ? look_below(place) : step(place));
     if (!passed && passed.error().kind == kFailed && is_source_) passed.error().kind = kPending;
     PF_TRY(passed);
   }
@@ -557,7 +584,7 @@ Result<> Fence::note_run() {
 void Fence::name_copy_where_missing() {
   has_copy_ = true;
   for (Place& place : places_) {
-    if (place.names_copy || place.file.kind() == Kind::kBackingImage) continue;
+    if (place.names_copy || place.file->kind() == Kind::kBackingImage) continue;
     if (place.entry.digest() != 0 && state_ != State::kRunning)
       continue;  // Its run will note that.
     Result<> noted = state_ == State::kRunning ? note_run_at(place) : note_pause_at(place);
@@ -569,21 +596,21 @@ void Fence::name_copy_where_missing() {
 // A VMM that locks its images itself may unplug one, whose file must not stay open. But it lets go
 // of them in a pause, before the mark has the state.
 bool Fence::holds(const Place& place) const {
-  if (place.file.kind() == Kind::kBackingImage || place.is_lent) return false;
+  if (place.file->kind() == Kind::kBackingImage || place.is_lent) return false;
   if (state_ != State::kRunning) return state_ == State::kTaken;
-  return place.file.kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
+  return place.file->kind() == Kind::kOwnFile || image_locks_ == ImageLocks::kOurs ||
          place.is_left_unguarded || place.owes_run || is_pausing_;
 }
 
 void Fence::unlock_unheld() {
   const bool reserves = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
   for (Place& place : places_) {
-    if (!reserves || place.file.kind() == Kind::kBackingImage) {
-      place.reservation = {};
-    } else if (state_ == State::kStopped && !place.reservation) {
-      place.reservation = place.file.reserve(vm_);
+    if (!reserves || place.file->kind() == Kind::kBackingImage) {
+      place.file->end_reservation();
+    } else if (state_ == State::kStopped) {
+      place.file->reserve(vm_);
     }
-    if (!holds(place)) place.file.unlock();
+    if (!holds(place)) place.file->unlock();
   }
   sum_up_troubles();
 }
@@ -591,9 +618,15 @@ void Fence::unlock_unheld() {
 // Nothing tells which of the images the hosts share, so all of them have to keep a mark.
 void Fence::sum_up_troubles() {
   auto troubled = std::ranges::find_if(places_, [](auto& place) {
-    return !place.trouble.empty() && place.file.kind() != Kind::kBackingImage;
+    return !place.trouble.empty() && place.file->kind() != Kind::kBackingImage;
   });
-  bool directory_works = troubled != places_.begin() && places_[0].file.kind() == Kind::kOwnFile;
+  auto lacks_mark = [](const Place& place) {
+    return place.file->kind() == Kind::kImage && !place.trouble.empty();
+  };
+  // Only QEMU is known to name all its disks.
+  if (own_file_ && image_locks_ == ImageLocks::kTheVmms)
+    own_file_->may_go_without(std::ranges::none_of(places_, lacks_mark));
+  bool directory_works = troubled != places_.begin() && places_[0].file->kind() == Kind::kOwnFile;
   why_none_.store(places_.empty() ? "it has no disk image, and there is no fence directory"
                   : !directory_works && troubled != places_.end() ? troubled->trouble
                   : came_unnamed_ ? "its last host shares no mark with this one"

@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/synchronized.h"
 #include "base/units.h"
+#include "vmm/fence/bounded_store.h"
 #include "vmm/fence/directory.h"
 #include "vmm/fence/mark_file.h"
 #include "vmm/fence/own_entry.h"
@@ -20,16 +21,25 @@
 // them.
 namespace pageferry::fence {
 
-// One VMM's part. Any thread may use it. All methods but why_none() wait for the storage, however
-// slow. They pass over a place that can keep no mark, but fail at one whose mark cannot be read, or
-// would go on calling another copy fresh.
+// One VMM's part. Any thread may use it. All methods but why_none() wait for the storage: for an
+// image file however slow it is, and for any other as BoundedStore does. They pass over a place
+// that can keep no mark, but fail at one whose mark cannot be read, or would go on calling another
+// copy fresh.
 class Fence {
  public:
   // Who keeps a second VMM from booting on the images while the VM runs.
   enum class ImageLocks : bool { kOurs, kTheVmms };
 
+  // Returns the store of an image that is no file, and null for a file.
+  using OpenStore = std::function<std::unique_ptr<MarkStore>(MarkStore::Kind,
+                                                             const std::string& path, uint32_t vm)>;
+
   // `ticket` tells apart VMs of one name in `directory`, if it is not 0.
-  Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory);
+  Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory,
+        OpenStore open_other = nullptr);
+
+  // What stands for the VM in a mark.
+  uint32_t vm() const { return vm_; }
 
   // The disks that the VM may write, and the images below them. A boot from a definition that is
   // older than a snapshot marks one of those.
@@ -121,16 +131,16 @@ class Fence {
   // The VMM's own locks cannot be renewed. This says whether an image that they should guard seems
   // to show a later run. If so, name the disks anew, and the next renew() makes sure.
   bool suspects_later_run();
-  bool holds_lock_on(MarkFile::Kind kind);
+  // Whether it keeps a file of that kind open and locked.
+  bool holds_lock_on(MarkStore::Kind kind);
 
  private:
   struct Place {
-    MarkFile file;
+    std::shared_ptr<MarkStore> file;
     OwnEntry entry;
     std::optional<Mark> first_seen;        // Of a backing image, which need not name the copy.
     std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
-    Fd reservation;
-    ino_t inode = 0;
+    uint64_t identity = 0;
     std::optional<Mark> probed;  // Of an image, once those below it had been read.
     Mark last_seen;
     bool names_copy = false;
@@ -166,6 +176,9 @@ class Fence {
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
   Result<> refuse_as_locked(const Place& place) const;
 
+  std::shared_ptr<MarkStore> open_image(MarkStore::Kind kind, const std::string& path) const;
+  Place& add_image(MarkStore::Kind kind, const std::string& path) PF_REQUIRES(mutex_);
+  std::vector<std::shared_ptr<MarkStore>> stores_to_renew();
   Result<> take_image(const std::string& image);
   bool has_met_new_holder();
   Result<> try_to_take();
@@ -184,7 +197,8 @@ class Fence {
   const std::string name_;
   const uint32_t vm_;
   const ImageLocks image_locks_;
-  const std::string own_file_;  // In the directory, if there is one.
+  const OpenStore open_other_;
+  const std::shared_ptr<BoundedStore> own_file_;  // In the directory, if there is one.
   Synchronized<std::string> why_none_;
   Synchronized<Move> move_;
   std::atomic<bool> is_given_up_ = false;

@@ -77,7 +77,7 @@ class FenceTest : public testing::TestWithParam<MarkFile::Kind> {
 
   void restore(const Mark& mark) const {
     MarkFile file = mark_file();
-    ASSERT_TRUE(file.lock(1) && file.write(mark));
+    ASSERT_TRUE(file.lock(1, false) && file.write(mark));
   }
 
   ScratchDir shared_;

@@ -40,34 +40,35 @@ bool is_conflict(int error) { return error == EAGAIN || error == EACCES; }
 
 bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCMODE) == O_RDWR; }
 
-Error::Kind kind_of(int error) {
-  constexpr std::array kKeepsNoMark{ENOENT, ENOTDIR, ENAMETOOLONG, ELOOP,  ENOTSUP, ENOSYS, EINVAL,
-                                    ENOLCK, EROFS,   ENOSPC,       EDQUOT, E2BIG,   ERANGE};
-  if (std::ranges::count(kKeepsNoMark, error) > 0) return Error::Kind::kNotFound;
-  return error == EACCES || error == EPERM ? Error::Kind::kInvalid : Error::Kind::kFailed;
-}
-
 }  // namespace
 
 std::unexpected<Error> MarkFile::fail_at(const char* step) const {
-  const Error::Kind kind = kind_of(errno);
-  return std::unexpected(Error{kind, fail_errno("{} {}", step, path_).error().message});
+  const Error::Kind kind = kind_of_storage_error(errno);
+  return std::unexpected(Error{kind, fail_errno("{} {}", step, path()).error().message});
 }
 
 // Storage that cannot be written can still show that a copy is stale.
 Result<MarkFile> MarkFile::open() const {
-  if (kind_ == Kind::kOwnFile) PF_TRY(check_is_mounted(path_));
+  if (kind() == Kind::kOwnFile) PF_TRY(check_is_mounted(path()));
   // Merely to open a device has udev probe it.
   struct stat about{};
-  const bool is_there = ::stat(path_.c_str(), &about) == 0;
-  if (!is_there && kind_ != Kind::kOwnFile) return fail_at("opening");
+  const bool is_there = ::stat(path().c_str(), &about) == 0;
+  if (!is_there && kind() != Kind::kOwnFile) {
+    // By QEMU's rule, a colon before any slash ends the name of a protocol.
+    const size_t colon = path().find_first_of(":/");
+    if (errno != ENOENT || colon == std::string::npos || path()[colon] != ':')
+      return fail_at("opening");
+    return fail(Error::Kind::kNotFound,
+                "it has a disk by {}, and only files and RBD images can keep a mark",
+                path().substr(0, colon));
+  }
   if (is_there && !S_ISREG(about.st_mode))
-    return fail(Error::Kind::kNotFound, "{} is not a plain file", path_);
-  const int flags = O_CLOEXEC | O_NONBLOCK | (kind_ == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
-  Fd file(::open(path_.c_str(), flags | (kind_ == Kind::kBackingImage ? O_RDONLY : O_RDWR)));
-  if (!file && errno == ENOENT && kind_ == Kind::kOwnFile) {
+    return fail(Error::Kind::kNotFound, "{} is not a plain file", path());
+  const int flags = O_CLOEXEC | O_NONBLOCK | (kind() == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
+  Fd file(::open(path().c_str(), flags | (kind() == Kind::kBackingImage ? O_RDONLY : O_RDWR)));
+  if (!file && errno == ENOENT && kind() == Kind::kOwnFile) {
     constexpr mode_t kMode = 0660;  // Whatever the umask, for the VMMs of other users.
-    file = Fd(::open(path_.c_str(), flags | O_RDWR | O_CREAT, kMode));
+    file = Fd(::open(path().c_str(), flags | O_RDWR | O_CREAT, kMode));
     if (!file) {
       Error why = fail_at("making").error();
       if (why.kind == Error::Kind::kInvalid)
@@ -76,31 +77,36 @@ Result<MarkFile> MarkFile::open() const {
     }
     ::fchmod(file.get(), kMode);
   }
-  if (!file && kind_of(errno) != Error::Kind::kFailed)
-    file = Fd(::open(path_.c_str(), flags | O_RDONLY));
+  if (!file && kind_of_storage_error(errno) != Error::Kind::kFailed)
+    file = Fd(::open(path().c_str(), flags | O_RDONLY));
   if (!file) return fail_at("opening");
-  MarkFile opened(kind_, path_);
+  MarkFile opened(kind(), path());
   opened.file_ = std::move(file);
   return opened;
 }
 
-Result<> MarkFile::probe() const {
-  const MarkFile unlocked = PF_TRY(open());
+Result<> MarkFile::probe() {
+  MarkFile unlocked = PF_TRY(open());
   const Mark mark = PF_TRY(unlocked.read());
   PF_TRY(unlocked.check_is_sound());
   unlocked.remove_dead_token();
   if (mark != Mark()) return {};
   const int file = unlocked.file_.get();
   const bool has_room =
-      kind_ == Kind::kOwnFile
+      kind() == Kind::kOwnFile
           ? ::fallocate(file, 0, 0, sizeof mark) == 0 || (errno != ENOSPC && errno != EDQUOT)
           : ::fsetxattr(file, kAttribute, &mark, sizeof mark, XATTR_CREATE) == 0 || errno == EEXIST;
   return has_room ? Result<>() : fail_at("writing the mark of");
 }
 
+uint64_t MarkFile::identity() const {
+  struct stat about{};
+  return ::stat(path().c_str(), &about) == 0 ? about.st_ino : 0;
+}
+
 int64_t MarkFile::file_system() const {
   struct statfs about{};
-  return ::statfs(path_.c_str(), &about) == 0 ? about.f_type : 0;
+  return ::statfs(path().c_str(), &about) == 0 ? about.f_type : 0;
 }
 
 bool MarkFile::is_unchanged_since(uint64_t unix_ms) const {
@@ -108,7 +114,7 @@ bool MarkFile::is_unchanged_since(uint64_t unix_ms) const {
                                           XFS_SUPER_MAGIC};
   struct stat about{};
   // A file system may round its times down to a second.
-  return std::ranges::count(kLocal, file_system()) > 0 && ::stat(path_.c_str(), &about) == 0 &&
+  return std::ranges::count(kLocal, file_system()) > 0 && ::stat(path().c_str(), &about) == 0 &&
          std::cmp_less(about.st_ctime, unix_ms / 1000);
 }
 
@@ -118,7 +124,7 @@ MarkFile::Holder MarkFile::find_holder(uint32_t vm) const {
   if (!other) return Holder::kNobody;
   if (other->l_start >= kFirstLockedByte) return Holder::kAnotherVmm;
   if (other->l_type == F_RDLCK) return Holder::kAReader;
-  return kind_ == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kAWriter;
+  return kind() == Kind::kOwnFile ? Holder::kAnotherVmm : Holder::kAWriter;
 }
 
 WholeLock MarkFile::find_whole_lock(uint32_t vm) const {
@@ -144,23 +150,24 @@ bool MarkFile::lacks_own_qemus_lock() const {
 
 // VMs may share an image.
 off_t MarkFile::reserved_byte(uint32_t vm) const {
-  return kReservationsByte - (kind_ == Kind::kOwnFile ? 0 : vm);
+  return kReservationsByte - (kind() == Kind::kOwnFile ? 0 : vm);
 }
 
-Fd MarkFile::reserve(uint32_t vm) const {
+void MarkFile::reserve(uint32_t vm) {
+  if (reservation_) return;
   Result<MarkFile> opened = open();
-  if (!opened || !set_lock(opened->file_, F_RDLCK, reserved_byte(vm))) return {};
-  return std::move(opened->file_);
+  if (opened && set_lock(opened->file_, F_RDLCK, reserved_byte(vm)))
+    reservation_ = std::move(opened->file_);
 }
 
 // A lock that begins lower is a reader's, on all of the file.
-bool MarkFile::is_reserved(uint32_t vm) const {
+bool MarkFile::is_reserved(uint32_t vm) {
   const std::optional<struct flock> other = find_lock(file_, reserved_byte(vm));
   return other && other->l_start == reserved_byte(vm);
 }
 
-Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
-  const MarkFile unlocked = PF_TRY(open());
+Result<MarkFile::Look> MarkFile::look(uint32_t vm) {
+  MarkFile unlocked = PF_TRY(open());
   // Any lock empties an NFS client's cache, and this one is in nobody's way.
   set_lock(unlocked.file_, F_RDLCK, kFirstLockedByte - 1);
   Look found{.holder = unlocked.find_holder(vm), .is_writable = is_writable(unlocked.file_)};
@@ -179,7 +186,7 @@ Result<MarkFile::Look> MarkFile::look(uint32_t vm) const {
 
 Mark MarkFile::peek() const {
   std::array<std::byte, sizeof(Mark)> bytes;
-  const ssize_t got = ::getxattr(path_.c_str(), kAttribute, bytes.data(), bytes.size());
+  const ssize_t got = ::getxattr(path().c_str(), kAttribute, bytes.data(), bytes.size());
   return got < 0 ? Mark() : Mark::parse(std::span(bytes).first(got));
 }
 
@@ -193,6 +200,7 @@ Result<> MarkFile::lock(uint32_t vm, bool beside_a_reader) {
   }
   MarkFile opened = PF_TRY(open());
   PF_TRY(opened.take_lock(vm, beside_a_reader));
+  opened.reservation_ = std::move(reservation_);
   *this = std::move(opened);
   return {};
 }
@@ -227,7 +235,7 @@ Result<> MarkFile::take_lock(uint32_t vm, bool beside_a_reader) {
     const Holder holder = find_holder(vm);
     if (holder == Holder::kAWriter) return {};
     if (now() >= deadline || (holder == Holder::kAReader && !beside_a_reader))
-      return fail(Error::Kind::kRefused, "{} is locked", path_);
+      return fail(Error::Kind::kRefused, "{} is locked", path());
     if (holder == Holder::kAReader) type = F_RDLCK;
     std::this_thread::sleep_for(1ms);
   }
@@ -243,39 +251,46 @@ void MarkFile::unlock() {
 }
 
 TurnToken MarkFile::turn_token() const {
-  return kind_ == Kind::kOwnFile ? TurnToken(path_) : TurnToken(file_);
+  return kind() == Kind::kOwnFile ? TurnToken(path()) : TurnToken(file_);
 }
 
 // A holder that lives has a shared lock on that byte.
-void MarkFile::remove_dead_token() const {
-  if (TurnToken token = turn_token(); token.is_taken() && set_lock(file_, F_WRLCK, kTurnsByte))
-    EndTurn{std::move(token)}(&file_);
+void MarkFile::remove_dead_token() {
+  if (!turn_token().is_taken() || !set_lock(file_, F_WRLCK, kTurnsByte)) return;
+  turn_by_ = TurnBy::kToken;
+  end_turn();
 }
 
-void MarkFile::EndTurn::operator()(const Fd* file) const {
-  if (token) token->remove();
-  set_lock(*file, F_UNLCK, kTurnsByte);
+void MarkFile::end_turn() {
+  if (turn_by_ == TurnBy::kToken) turn_token().remove();
+  if (turn_by_ != TurnBy::kNothing) set_lock(file_, F_UNLCK, kTurnsByte);
+  turn_by_ = TurnBy::kNothing;
 }
 
-Result<MarkFile::Turn> MarkFile::await_turn() const {
-  Turn turn(nullptr, EndTurn());
-  if (kind_ != Kind::kImage && lock_type_ != F_RDLCK) return turn;
+Result<> MarkFile::begin_turn() {
+  if (kind() != Kind::kImage && lock_type_ != F_RDLCK) return {};
   for (Instant deadline = now() + kPatienceForTurn; !set_lock(file_, F_WRLCK, kTurnsByte);) {
-    if (!is_conflict(errno)) return turn;
+    if (!is_conflict(errno)) return {};
     if (auto other = find_lock(file_, kTurnsByte); other && other->l_start < kTurnsByte) {
-      TurnToken token = turn_token();
-      if (other->l_type != F_RDLCK || !set_lock(file_, F_RDLCK, kTurnsByte)) return turn;
-      if (token.take()) return Turn(&file_, {std::move(token)});
-      const Turn shared_lock(&file_, EndTurn());
-      if (kind_of(errno) != Error::Kind::kFailed) return turn;  // There is no room for one.
-      if (errno != EEXIST) return fail_at("taking a turn at");
+      const TurnToken token = turn_token();
+      if (other->l_type != F_RDLCK || !set_lock(file_, F_RDLCK, kTurnsByte)) return {};
+      if (token.take()) {
+        turn_by_ = TurnBy::kToken;
+        return {};
+      }
+      const int error = errno;
+      set_lock(file_, F_UNLCK, kTurnsByte);
+      errno = error;
+      if (kind_of_storage_error(error) != Error::Kind::kFailed)
+        return {};  // There is no room for one.
+      if (error != EEXIST) return fail_at("taking a turn at");
     }
     if (now() >= deadline)
-      return fail(Error::Kind::kPending, "another VMM is still writing the mark of {}", path_);
+      return fail(Error::Kind::kPending, "another VMM is still writing the mark of {}", path());
     std::this_thread::sleep_for(1ms);
   }
-  turn.reset(&file_);
-  return turn;
+  turn_by_ = TurnBy::kLock;
+  return {};
 }
 
 Result<Mark> MarkFile::read_attribute() const {
@@ -284,48 +299,49 @@ Result<Mark> MarkFile::read_attribute() const {
   if (got >= 0) return Mark::parse(std::span(bytes).first(got));
   if (errno == ENODATA || errno == ERANGE) return Mark();
   if (errno != ENOTSUP) return fail_at("reading the mark of");
-  return fail(Error::Kind::kNotFound, "the storage of {} has no extended attributes", path_);
+  return fail(Error::Kind::kNotFound, "the storage of {} has no extended attributes", path());
 }
 
 // A file of our own has the mark twice. GlusterFS serves old data even under a lock, but no old
 // attribute. NFS 3 has no attributes, and the library of 17adea34 knows only the data.
-Result<Mark> MarkFile::read() const {
+Result<Mark> MarkFile::read() {
   Result<Mark> attribute = read_attribute();
-  if (kind_ != Kind::kOwnFile || (!attribute && attribute.error().kind == Error::Kind::kFailed))
+  if (kind() != Kind::kOwnFile || (!attribute && attribute.error().kind == Error::Kind::kFailed))
     return attribute;
   std::array<std::byte, sizeof(Mark) + 1> room;
   const ssize_t got = ::pread(file_.get(), room.data(), room.size(), 0);
   if (got < 0) return fail_at("reading the mark of");
   const std::span bytes = std::span(room).first(got);
   if (!Mark::may_replace(bytes))
-    return fail(Error::Kind::kNotFound, "{} holds something other than a mark", path_);
+    return fail(Error::Kind::kNotFound, "{} holds something other than a mark", path());
   return Mark::merge(attribute.value_or(Mark()), Mark::parse(bytes));
 }
 
 // A mark never changes its size, so only the first needs room. The data goes first, or storage with
 // room for only the attribute would have a mark that can never be rewritten.
-Result<> MarkFile::write(const Mark& mark) const {
+Result<> MarkFile::write(const Mark& mark) {
   if (!is_writable(file_)) return check_is_sound();
   const std::span bytes = mark.bytes();
-  if (kind_ == Kind::kOwnFile) {
+  if (kind() == Kind::kOwnFile) {
     const ssize_t written = ::pwrite(file_.get(), bytes.data(), bytes.size(), 0);
     if (written >= 0) errno = ENOSPC;
     if (written != std::ssize(bytes)) return fail_at("writing the mark of");
   }
   if (::fsetxattr(file_.get(), kAttribute, bytes.data(), bytes.size(), 0) != 0 &&
-      (kind_ != Kind::kOwnFile || kind_of(errno) == Error::Kind::kFailed))
+      (kind() != Kind::kOwnFile || kind_of_storage_error(errno) == Error::Kind::kFailed))
     return fail_at("writing the mark of");
   return {};
 }
 
 // A guest's own flushes leave attributes out. A file of our own is written through.
-Result<> MarkFile::flush() const {
-  if (kind_ == Kind::kOwnFile || ::fsync(file_.get()) == 0) return {};
-  return kind_of(errno) == Error::Kind::kFailed ? fail_at("flushing the mark of") : Result<>();
+Result<> MarkFile::flush() {
+  if (kind() == Kind::kOwnFile || ::fsync(file_.get()) == 0) return {};
+  return kind_of_storage_error(errno) == Error::Kind::kFailed ? fail_at("flushing the mark of")
+                                                              : Result<>();
 }
 
 Result<> MarkFile::check_is_sound() const {
-  if (!is_writable(file_)) return fail(Error::Kind::kNotFound, "{} cannot be written", path_);
+  if (!is_writable(file_)) return fail(Error::Kind::kNotFound, "{} cannot be written", path());
   return locking_;
 }
 

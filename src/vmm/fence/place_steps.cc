@@ -8,7 +8,7 @@ namespace {
 using Error::Kind::kFailed;
 using Error::Kind::kPending;
 using Error::Kind::kRefused;
-using Kind = MarkFile::Kind;
+using Kind = MarkStore::Kind;
 
 }  // namespace
 
@@ -17,31 +17,31 @@ Result<> Fence::judge(Place& place, const Result<>& step) const {
   PF_TRY(check_fresh(place));
   if (step || step.error().kind == kRefused || step.error().kind == kPending) return step;
   place.note(step);
-  place.file.doubt();
+  place.file->doubt();
   const bool is_shut_out = step.error().kind == Error::Kind::kInvalid && place.names_copy &&
-                           place.file.kind() == Kind::kOwnFile;
+                           place.file->kind() == Kind::kOwnFile;
   if (step.error().kind != kFailed && !is_shut_out) return {};
   return fail("the fence of {} cannot be used: {}. Mend that storage, or unmount it to go without",
               name_, place.trouble);
 }
 
 Result<> Fence::look_at(Place& place) const {
-  const MarkFile::Look seen = PF_TRY(place.file.look(vm_));
+  const MarkStore::Look seen = PF_TRY(place.file->look(vm_));
   PF_TRY(learn(place, seen.mark));
-  if (seen.holder == MarkFile::Holder::kAnotherVmm) return refuse_as_locked(place);
+  if (seen.holder == MarkStore::Holder::kAnotherVmm) return refuse_as_locked(place);
   if (!place.entry.has_rival(seen.mark)) return {};
-  if (seen.holder == MarkFile::Holder::kAReader && !place.names_copy) {
+  if (seen.holder == MarkStore::Holder::kAReader && !place.names_copy) {
     return fail(
         kRefused,
         "{} would run twice if it runs elsewhere, which a reader's lock on all of {} hides. "
         "Try again once that reader, such as a backup, has ended",
-        name_, place.file.path());
+        name_, place.file->path());
   }
-  return seen.is_writable ? Result<>() : fail("{} cannot be written", place.file.path());
+  return seen.is_writable ? Result<>() : fail("{} cannot be written", place.file->path());
 }
 
 Result<> Fence::look_below(Place& place) const {
-  const Mark mark = PF_TRY(place.file.look(vm_)).mark;
+  const Mark mark = PF_TRY(place.file->look(vm_)).mark;
   if (!place.first_seen) place.first_seen = mark.only_copies();
   return learn(place, mark);
 }
@@ -50,8 +50,8 @@ Result<> Fence::look_below(Place& place) const {
 Result<> Fence::update(Place& place, Purpose purpose,
                        const std::function<void(Mark&)>& change) const {
   PF_TRY(lock(place));
-  MarkFile::Turn turn = PF_TRY(place.file.await_turn());
-  const Mark found = PF_TRY(place.file.read());
+  MarkStore::Turn turn = PF_TRY(place.file->await_turn());
+  const Mark found = PF_TRY(place.file->read());
   PF_TRY(learn(place, found));
   if (purpose == Purpose::kRehearsal) PF_TRY(check_no_other_lock(place, found));
   const bool matters = purpose == Purpose::kPause ? place.names_copy : place.entry.has_rival(found);
@@ -59,15 +59,15 @@ Result<> Fence::update(Place& place, Purpose purpose,
   change(mark);
   place.owes_flush |= matters && purpose == Purpose::kRun;
   if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
-    Result<> written = place.file.write(mark);
+    Result<> written = place.file->write(mark);
     if (!written && matters && !may_go_without_room(place, purpose)) written.error().kind = kFailed;
     PF_TRY(written);
   }
   turn.reset();
-  if (place.owes_flush) PF_TRY(place.file.flush());
+  if (place.owes_flush) PF_TRY(place.file->flush());
   place.owes_flush = false;
   // Without a mark, nothing shows that there is room for one by now.
-  if (Result<> sound = place.file.check_is_sound(); !sound || mark != Mark()) place.note(sound);
+  if (Result<> sound = place.file->check_is_sound(); !sound || mark != Mark()) place.note(sound);
   return learn(place, mark);
 }
 
@@ -76,13 +76,13 @@ Result<> Fence::update(Place& place, Purpose purpose,
 // that has been handed the VM may always go on. A boot may not if it could leave another copy
 // fresh: a saved state, or a stopped guest whose QEMU does not lock the image.
 bool Fence::may_go_without_room(const Place& place, Purpose purpose) const {
-  if (image_locks_ != ImageLocks::kTheVmms || place.file.kind() != Kind::kImage ||
-      !place.file.check_is_sound())
+  if (image_locks_ != ImageLocks::kTheVmms || place.file->kind() != Kind::kImage ||
+      !place.file->is_file() || !place.file->check_is_sound())
     return false;
   if (!is_booting_ || purpose == Purpose::kPause) return true;
-  const bool has_opened_it = place.inode != 0;  // Only then does set_disks() name it.
+  const bool has_opened_it = place.identity != 0;  // Only then does set_disks() name it.
   return place.last_seen.find_pause(vm_) == nullptr &&
-         (!has_opened_it || place.file.is_guarded_by_qemu());
+         (!has_opened_it || place.file->is_guarded_by_qemu());
 }
 
 // The mark is written back as it is. Storage whose writes hang then holds this copy up here, before
@@ -102,33 +102,33 @@ Result<> Fence::note_run_at(Place& place) const {
   });
   place.owes_run = !noted && place.owes_flush;
   // Locks that appear later are another QEMU's.
-  if (image_locks_ == ImageLocks::kTheVmms && place.file.kind() == Kind::kImage &&
-      place.file.is_open() && !place.is_left_unguarded)
-    place.is_left_unguarded = !place.file.is_guarded_by_qemu();
+  if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&
+      place.file->is_open() && !place.is_left_unguarded)
+    place.is_left_unguarded = !place.file->is_guarded_by_qemu();
   return noted;
 }
 
 Result<> Fence::lock(Place& place) const {
   auto is_held = [](const Result<>& locked) { return !locked && locked.error().kind == kRefused; };
-  Result<> locked = place.file.lock(vm_);
+  Result<> locked = place.file->lock(vm_, /*beside_a_reader=*/false);
   if (!is_held(locked)) return locked;
   Result<> looked = look_at(place);
   if (!looked && looked.error().kind != Error::Kind::kNotFound) return looked;
-  locked = place.file.lock(vm_, /*beside_a_reader=*/true);
+  locked = place.file->lock(vm_, /*beside_a_reader=*/true);
   return is_held(locked) ? refuse_as_locked(place) : locked;
 }
 
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
   Move move = move_.load();
-  if (place.file.kind() == Kind::kBackingImage) move.began_unix_ms = 0;  // It names no state.
+  if (place.file->kind() == Kind::kBackingImage) move.began_unix_ms = 0;  // It names no state.
   place.entry.set_move(move);
   const bool was_removed = mark.latest(vm_) == nullptr && !mark.is_full();
   if (place.entry.follow(mark) ||
       (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {
-    place.stale_on = place.file.file_system();
+    place.stale_on = place.file->file_system();
   } else if (place.stale_on && (was_removed || place.entry.is_cleared_by(mark)) &&
-             place.stale_on == place.file.file_system()) {
+             place.stale_on == place.file->file_system()) {
     place.stale_on.reset();
   }
   place.names_copy = place.entry.is_in(mark);
@@ -141,33 +141,33 @@ Result<> Fence::check_fresh(const Place& place) const {
   if (!place.stale_on) return {};
   return fail(kRefused,
               "{} would run twice: this copy is stale, since the mark of {} shows a later run",
-              name_, place.file.path());
+              name_, place.file->path());
 }
 
 // A VMM that runs the VM may have another lock in place of the VM's. A copy that the mark names
 // need not care, since that run has made it stale.
 Result<> Fence::check_no_other_lock(const Place& place, const Mark& mark) const {
-  if (place.names_copy || place.file.kind() != Kind::kImage || !place.entry.has_rival(mark))
+  if (place.names_copy || place.file->kind() != Kind::kImage || !place.entry.has_rival(mark))
     return {};
   if (mark.find_fresh(vm_, Copy::kLentLock) != nullptr) {
     return fail(kRefused,
                 "{} would run twice: the mark of {} says that another VMM is resuming it. If that "
                 "one has died, remove the mark",
-                name_, place.file.path());
+                name_, place.file->path());
   }
   const Mark copies = mark.only_copies();
   const Mark::Entry* latest = copies.latest(vm_);
-  const WholeLock found = place.file.whole_lock(vm_);
+  const WholeLock found = place.file->whole_lock(vm_);
   const bool is_anothers =
       found.is_used
           ? !found.is_the_vmms && latest != nullptr && latest->whole_lock().is_the_vmms
-          : image_locks_ == ImageLocks::kTheVmms && place.file.is_guarded_by_another_qemu(vm_);
+          : image_locks_ == ImageLocks::kTheVmms && place.file->is_guarded_by_another_qemu(vm_);
   return is_anothers ? refuse_as_locked(place) : Result<>();
 }
 
 Result<> Fence::refuse_as_locked(const Place& place) const {
   return fail(place.names_copy ? kPending : kRefused,
-              "{} would run twice: another VMM has locked {}", name_, place.file.path());
+              "{} would run twice: another VMM has locked {}", name_, place.file->path());
 }
 
 }  // namespace pageferry::fence

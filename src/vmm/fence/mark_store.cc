@@ -1,0 +1,15 @@
+#include "vmm/fence/mark_store.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace pageferry::fence {
+
+Error::Kind kind_of_storage_error(int error) {
+  constexpr std::array kKeepsNoMark{ENOENT, ENOTDIR, ENAMETOOLONG, ELOOP,  ENOTSUP, ENOSYS, EINVAL,
+                                    ENOLCK, EROFS,   ENOSPC,       EDQUOT, E2BIG,   ERANGE};
+  if (std::ranges::count(kKeepsNoMark, error) > 0) return Error::Kind::kNotFound;
+  return error == EACCES || error == EPERM ? Error::Kind::kInvalid : Error::Kind::kFailed;
+}
+
+}  // namespace pageferry::fence
