@@ -1,6 +1,7 @@
 // Preloaded into an agent, this holds one of its threads for as long as a file exists, and writes
-// "held" into that file. $HOLD_DETACH_WHILE holds the thread that has just read a VMM's Detach, and
-// $HOLD_LEDGER_WHILE the one that makes the ledger of a new migration.
+// "held" into that file. $HOLD_DETACH_WHILE holds the thread that has just read a VMM's Detach,
+// $HOLD_LEDGER_WHILE the one that makes the ledger of a new migration, and $HOLD_ENDED_WHILE the
+// one that clears up after a migration has ended.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -36,4 +37,10 @@ int memfd_create(const char* name, unsigned flags) {
   if (strstr(name, "ledger") != NULL) hold_while("HOLD_LEDGER_WHILE");
   int (*next)(const char*, unsigned) = dlsym(RTLD_NEXT, "memfd_create");
   return next(name, flags);
+}
+
+int unlink(const char* path) {
+  if (strstr(path, ".booted") != NULL) hold_while("HOLD_ENDED_WHILE");
+  int (*next)(const char*) = dlsym(RTLD_NEXT, "unlink");
+  return next(path);
 }

@@ -280,6 +280,22 @@ def test_abandon_ends_a_destinations_wait_for_another_attempt(rig, a, b, at):
         assert b.wait(move.id).outcome == ("failed" if at == "a" else "unknown")
 
 
+def test_abandon_shows_at_once_while_the_failed_attempt_is_clearing_up(rig, a):
+    b, hold = rig.host("b", start=False), rig.directory / "hold"
+    b.agent_wrapper = preloading(rig, "hold_a_thread.c", HOLD_ENDED_WHILE=hold)
+    b.start()
+    with Staged(rig, a, b) as move:
+        hold.touch()
+        try:
+            kill_both(move)
+            wait_until(hold.read_text, "the attempt to end")
+            await_the_failure(move)
+            assert b.abandon(move.id).outcome == "unknown"
+            assert [b.status(move.id).outcome, b.migrations()[0].outcome] == ["unknown"] * 2
+        finally:
+            hold.unlink()
+
+
 def test_a_vm_that_has_lost_its_manager_gets_another_attempt(rig, a):
     address = loopback_address()
     b = rig.host(address, {"link.listen": address})
