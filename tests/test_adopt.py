@@ -6,7 +6,6 @@ import shlex
 import shutil
 import signal
 import subprocess
-import time
 import tomllib
 import uuid
 from pathlib import Path
@@ -15,6 +14,7 @@ import pytest
 import shims
 from rig import wait_until
 from rig.process import Process
+from support import is_stopped
 
 PACKAGING = Path(__file__).parents[1] / "packaging"
 QEMU, EMULATOR = "/usr/bin/qemu-system-x86_64", "/usr/bin/pageferry-qemu"
@@ -320,25 +320,59 @@ def start_libvirtd(rig, host):
     return daemon
 
 
-@pytest.mark.parametrize("adopt", ["lives", "is killed", "is held up"])
-def test_no_migration_begins_between_the_look_for_one_and_the_restart(rig, host, adopt):
-    daemon, move = start_libvirtd(rig, host), host.root / "run/libvirt/qemu/db1.xml"
-    slow = '[ "$2" != libvirtd ] || { touch /run/asked; until [ -e /run/go ]; do sleep .1; done; }'
-    host.write("/usr/bin/systemctl", f"#!/bin/sh\n{slow}\n", 0o755)
+# It names the daemon as the main process of its unit, and takes until /run/go to restart that.
+SLOW_SYSTEMCTL = """#!/bin/sh
+case $* in
+  show*" libvirtd") cat /run/libvirt/qemu/driver.pid ;;
+  *restart" libvirtd")
+    touch /run/asked; until [ -e /run/go ]; do sleep .1; done; echo "$*" >>/run/restarts ;;
+esac
+"""
+
+
+def adopt_beside_libvirtd(rig, host):
+    """Returns the daemon, and `adopt` once that is reading the status file of a domain."""
+    daemon = start_libvirtd(rig, host)
+    host.write("/usr/bin/systemctl", SLOW_SYSTEMCTL, 0o755)
+    host.run("mkfifo /run/libvirt/qemu/db2.xml")
     command = [*host.wrapper, rig.programs / "pageferry", "adopt"]
     adopting = rig.adopt(Process(command, rig.directory / "adopt.log"))
+    status = open(host.root / "run/libvirt/qemu/db2.xml", "w")
+    wait_until(lambda: is_stopped(daemon), "libvirtd to stand still")
+    daemon.signal(signal.SIGUSR1)
+    return daemon, adopting, status
+
+
+@pytest.mark.parametrize("adopt", ["lives", "is killed"])
+def test_no_migration_begins_between_the_look_for_one_and_a_slow_restart(rig, host, adopt):
+    daemon, adopting, status = adopt_beside_libvirtd(rig, host)
+    move = host.root / "run/libvirt/qemu/db1.xml"
     try:
+        status.close()
         wait_until((host.root / "run/asked").exists, "the restart")
-        daemon.signal(signal.SIGUSR1)
-        time.sleep(0.5)  # Nothing is to happen.
-        assert not move.exists()
         if adopt == "is killed":
             adopting.kill()
-        if adopt == "is held up":
-            wait_until(move.exists, "libvirtd to go on, for a unit that needs it to stop")
+        wait_until(lambda: move.exists() or not daemon.alive, "libvirtd to wake")
+        assert not move.exists()
     finally:
         host.write("/run/go", "")
-    wait_until(move.exists, "a libvirtd that was not restarted to go on")
+    wait_until(lambda: "restart libvirtd" in host.read("/run/restarts"), "a new libvirtd")
+    assert adopt == "is killed" or adopting.wait() == 0
+
+
+@pytest.mark.parametrize("adopt", ["is killed", "is held up", "finds a migration"])
+def test_libvirtd_goes_on_if_the_look_does_not_clear_its_restart(rig, host, adopt):
+    daemon, adopting, status = adopt_beside_libvirtd(rig, host)
+    host.write("/run/go", "")
+    with status:
+        if adopt == "is killed":
+            adopting.kill()
+        if adopt == "finds a migration":
+            status.write("<job async='migration in'/>")
+            status.close()
+        wait_until((host.root / "run/libvirt/qemu/db1.xml").exists, "libvirtd to go on")
+    assert adopting.wait() != 0
+    assert daemon.alive and "libvirtd" not in host.read("/run/restarts")
 
 
 def test_check_tells_of_a_libvirtd_that_was_not_restarted(rig, host, a):

@@ -6,6 +6,7 @@ pageferry_library(cli
     adopt/command.cc
     adopt/cores.cc
     adopt/edits.cc
+    adopt/libvirtd_restart.cc
     adopt/qemus_path.cc
     adopt/steps.cc
     certs_commands.cc

@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "agent/config/config.h"
 #include "cli/adopt/cores.h"
 #include "cli/adopt/edits.h"
+#include "cli/adopt/libvirtd_restart.h"
 #include "cli/adopt/qemus_path.h"
 #include "cli/commands.h"
 #include "cli/display.h"
@@ -19,7 +19,6 @@
 #include "cli/text.h"
 #include "daemon/config_reader.h"
 #include "os/memfd.h"
-#include "os/process.h"
 #include "vmm/qemu/launch.h"
 
 namespace pageferry::cli {
@@ -44,40 +43,8 @@ Result<T> about(const fs::path& file, Result<T> result) {
   return fail(result.error().kind, "{}: {}", file.native(), result.error().message);
 }
 
-std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
-  std::vector<fs::path> files;
-  std::error_code missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
-    if (entry.path().extension() == extension) files.push_back(entry);
-  }
-  return files;
-}
-
-std::vector<fs::path> files_of_domains(const Options& options, std::string_view extension) {
-  return files_in(load_config(options.config).value_or(Config()).libvirt.run_dir, extension);
-}
-
-// libvirtd gives its moves up when it restarts. So that none begins after the look for them, it
-// stands still until systemd ends it. A shell lets it go on otherwise, also if we are killed,
-// or after 10 s: a unit that systemd stops first may need it.
-Result<> restart_libvirtd(const Options& options) {
-  std::unique_ptr<FILE, int (*)(FILE*)> waker(nullptr, ::pclose);
-  for (const fs::path& file : files_of_domains(options, ".pid")) {
-    pid_t daemon = file.stem() == "driver" ? PF_TRY(writer_of(file)) : 0;
-    if (daemon == 0) continue;
-    std::string wake =
-        fmt::format("exec setsid -w sh -c 'timeout 10 cat; kill -CONT {}' 2>&-", daemon);
-    waker.reset(::popen(wake.c_str(), "we"));
-    if (!waker || ::kill(daemon, SIGSTOP) != 0) return fail_errno("pausing process {}", daemon);
-  }
-  for (const fs::path& file : files_of_domains(options, ".xml")) {
-    if (PF_TRY(read_text(file)).contains(" async='migration "))
-      return fail(kRefused, "that would end the migration of {}", file.stem().native());
-  }
-  PF_TRY(output_of("systemctl try-restart libvirtd"));
-  if (::access("/run/libvirt/virtqemud-sock", F_OK) == 0)
-    PF_TRY(output_of("systemctl try-restart virtqemud"));
-  return {};
+fs::path libvirts_run_dir(const Options& options) {
+  return load_config(options.config).value_or(Config()).libvirt.run_dir;
 }
 
 // Replaces a daemon's file, and restarts the daemon. A note in /run keeps the restart due until
@@ -96,7 +63,7 @@ Result<Steps> plan_edit(const fs::path& file, const std::string& text, std::stri
   if (has_systemd && (!steps.empty() || ::access(due.c_str(), F_OK) == 0)) {
     steps.emplace_back(fmt::format("restart {}, if it runs", unit), [=, &options]() -> Result<> {
       if (unit == "libvirtd") {
-        PF_TRY(restart_libvirtd(options));
+        PF_TRY(restart_libvirtd(libvirts_run_dir(options)));
       } else {
         PF_TRY(output_of("systemctl try-restart " + unit));
       }
@@ -208,7 +175,7 @@ Result<Plan> plan_adopting(const Options& options) {
 }
 
 bool a_domain_runs_on_pageferry(const Options& options) {
-  return std::ranges::any_of(files_of_domains(options, ".pid"), [](const fs::path& file) {
+  return std::ranges::any_of(files_in(libvirts_run_dir(options), ".pid"), [](const fs::path& file) {
     pid_t qemu = 0;
     std::ifstream(file) >> qemu;
     // One that is just starting is still the emulator, or has yet to load the adapter.

@@ -33,6 +33,15 @@ Result<> replace(const fs::path& file, auto make_draft) {
 
 fs::path draft_for(const fs::path& file) { return file.parent_path() / ".pageferry-new"; }
 
+std::vector<fs::path> files_in(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
+    if (entry.path().extension() == extension) files.push_back(entry);
+  }
+  return files;
+}
+
 Result<std::string> read_text(const fs::path& file) {
   std::ifstream in(file);
   in.peek();

@@ -18,6 +18,9 @@ using Steps = std::vector<Step>;
 
 // What steps are made of.
 
+// Empty if the folder is missing.
+std::vector<std::filesystem::path> files_in(const std::filesystem::path& folder,
+                                            std::string_view extension);
 Result<std::string> read_text(const std::filesystem::path& file);
 // Each of these replaces `file` in one go, durably. The first follows a link, and keeps the owner
 // and the mode.
