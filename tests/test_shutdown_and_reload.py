@@ -7,8 +7,7 @@ import subprocess
 import time
 
 import pytest
-from known import known_issue, the_known_issue
-from libvirt import NATIVE, Cloud, LoadedDomain, Move
+from libvirt import EMULATOR, NATIVE, Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.host import write_toml
 from staging import SMALL, Staged
@@ -56,35 +55,55 @@ def test_a_shutdown_waits_for_a_postcopy_that_only_a_stalled_vmm_knows_of(rig, a
         assert shutdown.wait() == 0
 
 
-@pytest.mark.parametrize("stage", ["postcopy", "postcopy without an agent"])
-def test_no_timeout_runs_while_a_move_is_known_to_be_past_cancelling(rig, a, b, stage):
+def shut_down_as_a_unit(rig, host):
+    """Returns the script, and the folder that it has for /run."""
     (run := rig.directory / "run").mkdir()
     as_unit = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /run && exec "$@"', run]
     path_with(rig, **{"systemd-notify": 'echo "$*" >>/run/notified'})
+    return shut_down(rig, host, wrapper=[*as_unit, "env", "NOTIFY_SOCKET=/run/notify"]), run
+
+
+def await_rounds_without_an_agent(rig):
+    log = rig.directory / "shutdown.log"
+    wait_until(lambda: log.read_text().count("cannot reach") > 1, "two rounds")
+
+
+@pytest.mark.parametrize("side, agent", [("a", "up"), ("a", "down"), ("b", "down")])
+def test_no_timeout_runs_while_a_move_may_be_past_cancelling(rig, a, b, side, agent):
     with Staged(rig, a, b) as move:
         move.reach("postcopy")
-        if stage != "postcopy":
-            a.kill()
-        shutdown = shut_down(rig, a, wrapper=[*as_unit, "env", "NOTIFY_SOCKET=/run/notify"])
-        log = rig.directory / "shutdown.log"
-        if stage != "postcopy":
-            wait_until(lambda: log.read_text().count("cannot reach") > 1, "two rounds")
-            assert not list(run.iterdir())
-            a.start()
-        await_waiting(rig, shutdown)
+        host = getattr(move, side)
+        if agent == "down":
+            host.kill()
+        shutdown, run = shut_down_as_a_unit(rig, host)
+        await_waiting(rig, shutdown) if agent == "up" else await_rounds_without_an_agent(rig)
         assert (run / "notified").read_text().startswith("EXTEND_TIMEOUT_USEC=")
         for target in ("poweroff", "reboot"):
             (file,) = run.glob(f"systemd/system/{target}.target.d/*.conf")
             assert "JobTimeoutSec=infinity" in file.read_text()
+        if agent == "down":
+            host.start()
         move.assert_moves()
         assert shutdown.wait() == 0
 
 
-def moving_by_itself(rig):
+@pytest.mark.parametrize("side", "ab")
+def test_the_timeouts_stay_on_a_host_without_an_agent_whose_moves_have_ended(rig, a, b, side):
+    with Staged(rig, a, b) as move:
+        move.reach("postcopy")
+        move.assert_moves()
+        host = getattr(move, side)
+        assert host.stop() == 0
+        _, run = shut_down_as_a_unit(rig, host)
+        await_rounds_without_an_agent(rig)
+        assert not list(run.iterdir())
+
+
+def moving_by_itself(rig, emulator=NATIVE):
     """A domain that QEMU's own migration has begun to move, slowly."""
     cloud = Cloud(rig, qemu_user="root")
     alpha, beta = cloud.hosts("alpha", "beta")
-    (domain := LoadedDomain(cloud, emulator=NATIVE, memory="private")).boot(alpha)
+    (domain := LoadedDomain(cloud, emulator=emulator, memory="private")).boot(alpha)
     slowly = "--p2p --postcopy --bandwidth 1 --postcopy-bandwidth 1".split()
     (move := Move(domain, alpha, beta, *slowly)).await_progress()
     return move
@@ -129,13 +148,13 @@ def test_a_shutdown_cancels_qemus_own_precopy_at_its_source(rig):
     assert move.process.wait() != 0 and move.source.state("db1").startswith("running")
 
 
-@known_issue("libvirt has no cancel at a destination")
-def test_qemus_own_precopy_gets_no_postcopy_on_a_host_whose_shutdown_has_gone_on(rig):
-    move = moving_by_itself(rig)
+@pytest.mark.parametrize("emulator", [NATIVE, EMULATOR], ids=["stock", "adopted"])
+def test_qemus_own_precopy_gets_no_postcopy_on_a_host_whose_shutdown_has_gone_on(rig, emulator):
+    move = moving_by_itself(rig, emulator)
     assert shut_libvirts_host_down(rig, move.destination).wait() == 0
     order = subprocess.run(move.source.virsh_command("migrate-postcopy", "db1"))
-    with the_known_issue():
-        assert order.returncode != 0
+    assert order.returncode != 0
+    assert move.process.wait() != 0 and move.source.state("db1").startswith("running")
 
 
 def test_a_shutdown_finds_the_agent_however_its_socket_is_written(rig, a, b):

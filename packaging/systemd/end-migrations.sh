@@ -6,7 +6,8 @@ config=${1:-/etc/pageferry/agent.toml}
 
 socket=$(pageferry-agent --config "$config" --print-socket api) && export PAGEFERRY_SOCKET="$socket"
 socket=$(pageferry-agent --config "$config" --print-socket vmm)
-notice=${socket:-/run/pageferry/vmm.sock}.shutdown
+socket=${socket:-/run/pageferry/vmm.sock}
+notice=$socket.shutdown
 
 # Its unit also runs it as it starts, and as an upgrade stops it. Those leave migrations alone.
 if [ "$(systemctl is-system-running)" != stopping ]; then
@@ -32,8 +33,15 @@ under_way() {
     END { for (id in open) print id, open[id] }'
 }
 
+# The agent keeps a link for each open move of which this host holds a part. The link outlives the
+# agent, and does not tell how far the move has come.
+a_move_is_noted() {
+  find "$socket.moves" -type l ! -name '*.*' ! -lname '*:ended' ! -lname '* 0:0:0' 2>/dev/null |
+    grep -q .
+}
+
 # The same for libvirt's moves, which QEMU may carry by itself. They go by their domains' names.
-# libvirtd is asked only where its files tell of one, and a move to here cannot be cancelled.
+# libvirtd is asked only where its files tell of one.
 under_way_in_libvirt() {
   for file in /run/libvirt/qemu/*.xml; do
     job=$(grep -so " async='migration [a-z]*" "$file") || continue
@@ -44,12 +52,24 @@ under_way_in_libvirt() {
       *"(post-copy"*) echo "$uuid POSTCOPY $domain" ;; # One that has "failed" can be resumed.
       ,*) echo "$uuid TROUBLE $domain" ;;
       *out) echo "$uuid PRECOPY $domain" ;;
+      "paused (migrat"*) echo "$uuid ARRIVAL $domain" ;;
     esac
   done
 }
 
-# A move that is past cancelling may yet end well, however long a cut lasts. So while there is one,
-# neither this unit's timeout runs, nor the one after which systemd turns the host off by force.
+# libvirt has no cancel at a destination. So this resets the connections that the domain's QEMU has
+# accepted, at a port where it listens or at libvirt's usual ones. The source then keeps the domain.
+reset_arrival() {
+  owner="pid=$(cat "/run/libvirt/qemu/$1.pid"),"
+  listens=$(ss -Htlnp | grep -F "$owner" | awk '{ sub(/.*:/, "", $4); print $4 }')
+  ss -Htnp state established | grep -F "$owner" | while read -r _ _ here there _; do
+    { echo "$listens" && seq 49152 49215; } | grep -qx "${here##*:}" || continue
+    ss -HKtn src "$here" dst "$there" >/dev/null
+  done
+}
+
+# A move that is past cancelling may yet end well, however long a cut lasts. So while there may be
+# one, neither this unit's timeout runs, nor the one after which systemd turns the host off by force.
 notify=${NOTIFY_SOCKET:-}
 unset NOTIFY_SOCKET
 put_off_timeouts() {
@@ -93,8 +113,11 @@ while :; do
   [ -z "$domains" ] || printf '%s\n' "$domains" | while read -r uuid phase domain; do
     printf '%s\n' "libvirt's move of $domain is in $phase."
     [ "$phase" != PRECOPY ] || timeout 10 virsh -q -c qemu:///system domjobabort "$uuid"
+    # While the agent has a move open, this may be that one, and is the agent's to end.
+    [ "$phase" != ARRIVAL ] || [ -n "$moves" ] || reset_arrival "$domain"
   done
-  if printf '%s\n' "$moves" "$domains" | grep -qE '^[^ ]* (PHASE_)?(HANDOVER|POSTCOPY)'; then
+  if printf '%s\n' "$moves" "$domains" | grep -qE '^[^ ]* (PHASE_)?(HANDOVER|POSTCOPY)' ||
+    { [ "$moves" = unknown ] && a_move_is_noted; }; then
     put_off_timeouts
   fi
   sleep 1
