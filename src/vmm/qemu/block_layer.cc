@@ -61,6 +61,7 @@ struct Functions {
               int flags) = link("bdrv_pread");
   int64_t (*length)(BlockDriverState*) = link("bdrv_getlength");
   void (*backing_name)(BlockDriverState*, char* into, int size) = link("bdrv_get_backing_filename");
+  void (*drain_all)() = link("bdrv_drain_all");
   void (*activate_all)(QemuError**) = link("bdrv_activate_all");
 
   BlockBackend* (*next_backend)(BlockBackend*) = link("blk_all_next");
@@ -363,6 +364,15 @@ Result<std::vector<std::string>> image_files(const std::string& node_name) {
     node = backing->node;
   }
 }
+
+bool has_persistent_bitmaps(const std::string& node_name) {
+  BlockDriverState* node = qemu().find_node(node_name.c_str());
+  if (node == nullptr) return false;
+  while (BdrvChild* filtered = qemu().filtered_child(node)) node = filtered->node;
+  return !bitmaps_of(node, /*persistent=*/true).empty();
+}
+
+void drain() { qemu().drain_all(); }
 
 bool awaits_vm() {
   return qemu().is_in_state(qemu().number_of(qemu().run_states, "inmigrate", -1, nullptr));

@@ -44,6 +44,12 @@ Result<std::vector<Drive>> drives(const Exports& exports);
 // an image may be the options of its whole chain, which QEMU cuts off at 4,095 bytes.
 Result<std::vector<std::string>> image_files(const std::string& node_name);
 
+// Whether the top image below that node has a dirty bitmap that it stores.
+bool has_persistent_bitmaps(const std::string& node_name);
+
+// Waits for all requests that are under way.
+void drain();
+
 // Whether QEMU has opened the disks for a VM that has yet to come.
 bool awaits_vm();
 // Whether it has let go of any, or has yet to take one.

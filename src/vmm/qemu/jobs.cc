@@ -12,7 +12,6 @@ struct Functions {
   void (*lock)() = link("job_lock");
   void (*unlock)() = link("job_unlock");
   Job* (*next)(Job*) = link("job_next_locked");
-  const char* (*type_of)(Job*) = link("job_type_str");
   void (*pause)(Job*, QemuError**) = link("job_user_pause_locked");
   void* (*list_exports)(QemuError**) = link("qmp_query_block_exports");
   void (*free_exports)(void*) = link("qapi_free_BlockExportInfoList");
@@ -39,10 +38,8 @@ bool may_have_jobs_or_exports() {
 void pause_jobs_and_close_exports() {
   if (!qemu().link.check()) return;
   qemu().lock();
-  for (Job* job = qemu().next(nullptr); job != nullptr; job = qemu().next(job)) {
-    const std::string_view type = qemu().type_of(job);
-    if (type != "mirror" && type != "backup") qemu().pause(job, nullptr);
-  }
+  for (Job* job = qemu().next(nullptr); job != nullptr; job = qemu().next(job))
+    qemu().pause(job, nullptr);
   qemu().unlock();
   qemu().close_exports();
 }

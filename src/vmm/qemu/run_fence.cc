@@ -29,16 +29,20 @@ bool is_disk_to_mark(const Json& drive) {
          drive.contains("inserted") && !drive["inserted"].value("ro", false);
 }
 
-// QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so.
-bool is_written_as_it_opens(const Json& inserted) {
-  auto is_stored = [](const Json& bitmap) { return bitmap.value("persistent", false); };
-  return inserted.value(Json::json_pointer("/image/format-specific/data/lazy-refcounts"), false) ||
-         std::ranges::any_of(inserted.value("dirty-bitmaps", Json::array()), is_stored);
-}
-
 bool has_tables(const Json& image) {
   constexpr std::array kFormats{"qcow2", "qcow", "qed", "vmdk", "vdi", "vhdx", "vpc", "parallels"};
   return std::ranges::count(kFormats, image.value("format", "")) > 0;
+}
+
+// QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so. If they
+// are lazy by an option, only the image's dirty flag shows that, from its first allocation on.
+bool is_written_as_it_opens(const Json& inserted) {
+  const Json* image = &inserted.at("image");
+  while (!has_tables(*image) && image->contains("backing-image"))  // It is a filter.
+    image = &image->at("backing-image");
+  return image->value(Json::json_pointer("/format-specific/data/lazy-refcounts"), false) ||
+         image->value("dirty-flag", false) ||
+         block_layer::has_persistent_bitmaps(inserted.at("node-name"));
 }
 
 }  // namespace
@@ -70,6 +74,7 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
         MemoryPatience patience;
         auto& self = *static_cast<RunFence*>(context);
         if (running) return self.pass();
+        self.look_for_fragile_disks();
         self.has_jobs_ = may_have_jobs_or_exports();
         self.set_fragile(self.is_fragile_ || self.has_jobs_);
         self.handle_stop();
@@ -164,9 +169,17 @@ Result<> RunFence::admit_write(ImageCommand command) {
 void RunFence::reserve_if(bool is_writing) {
   if (!link_.check() || runs_()) return;
   has_jobs_ = may_have_jobs_or_exports();
+  if (!is_writing && !has_jobs_) look_for_fragile_disks();
   set_fragile(is_fragile_ || has_jobs_ || is_writing);
   update_reservations();
   keep_renewing();
+}
+
+// Any write may have set an image's dirty flag. A move clears that as it lets go of the image.
+void RunFence::look_for_fragile_disks() {
+  if (!has_tables_ || gate_.is_saving() || is_in_coroutine_()) return;
+  block_layer::drain();
+  if (const Result<Files> disks = list_disks()) is_fragile_ = disks->are_fragile;
 }
 
 void RunFence::handle_shutdown() {
@@ -317,8 +330,8 @@ Result<RunFence::Files> RunFence::list_disks() {
     for (const Json& drive : drives) {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");
-      files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
       const auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
+      files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
       files.written.push_back(names.front());
       files.backing.insert(files.backing.end(), names.begin() + 1, names.end());
       files.have_tables |= has_tables(*image);

@@ -44,6 +44,7 @@ class RunFence final : public fence::Fence {
   Result<> check_tables();
   Result<> admit_write(ImageCommand command);
   void reserve_if(bool is_writing);
+  void look_for_fragile_disks();
   Result<> note_tables();
   Result<> admit_cont();
   Result<> admit_stream(bool is_at_end);
