@@ -1,11 +1,14 @@
 """What the last release has written outside the history counts today, and the other way round."""
 
+import json
+
 import pytest
 import test_fence
 from libvirt import Cloud
 from released import BOTH_WAYS, install, taken_from
 from rig import wait_until
 from staging import SMALL, Staged
+from stored.record import adoptable_files, recorded
 from test_adopt import OwnHost
 from test_fence import assert_never_runs, end
 from test_libvirt import booted, moved
@@ -41,6 +44,22 @@ def test_a_host_that_the_other_has_adopted_can_be_given_back(rig, programs, ages
         assert "nothing to do" in host.run("pageferry adopt")
         host.run("pageferry adopt --undo")
     assert host.state() == before
+
+
+@recorded("adopted.json")
+def test_a_host_that_any_release_has_adopted_can_be_given_back(rig, file):
+    host, files = OwnHost(rig), json.loads(file.read_text())
+    for name, was in files["after"].items():
+        (host.root / name).unlink(missing_ok=True)
+        if "link" in was:
+            (host.root / name).symlink_to(was["link"])
+        else:
+            host.write(f"/{name}", was["text"], was["mode"])
+    assert "nothing to do" in host.run("pageferry adopt")
+    host.run("pageferry adopt --undo")
+    assert adoptable_files(host) == files["before"] | {
+        "var/lib/dpkg/diversions": {"text": "", "mode": 0o644}
+    }
 
 
 def test_a_move_by_qemu_itself_stays_listed_through_an_upgrade_and_back(rig, programs):

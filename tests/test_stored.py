@@ -26,7 +26,9 @@ def test_a_history_is_shown_as_it_was(rig, folder):
     shutil.copytree(folder / "state", host.config["state_dir"])
     host.start()
     report = json.loads(as_json(host.api.call("GetReport", id_or_vm="db")))
-    assert_holds(report, shown_then(folder)["report"])
+    then = shown_then(folder)["report"]
+    then["migration"].pop("started_steady_ms", None)  # It holds only until the host reboots.
+    assert_holds(report, then)
     assert report["migration"]["outcome"] == "completed" and report["recording"]["complete"]
     has_traces = any((folder / "state").glob("*.traces"))
     assert bool(host.api.call("GetTraces", id_or_vm="db").source.threads) == has_traces

@@ -1,28 +1,47 @@
-"""Has a checkout's programs move a VM and begin a rollout, and keeps what they stored and showed.
+"""Keeps what a release's programs store, and what they show of it.
 
-    PYTHONPATH=CHECKOUT/lab /usr/bin/python3 tests/stored/record.py tests/stored/COMMIT
+    PYTHONPATH=lab:tests PAGEFERRY_BIN=CHECKOUT/build/release/bin \
+        /usr/bin/python3 tests/stored/record.py tests/stored/COMMIT [FORMAT...]
 
 Run it, as root, on each release that lab/RELEASE comes to name. Never change what it has written.
 """
 
 import base64
 import json
+import lzma
+import os
 import shutil
 import sys
 from pathlib import Path
+from unittest import mock
 
+import pytest
+from fake_vmm import LOAD, FakeVmm
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
+from libvirt import Cloud, LoadedDomain, Move
 from rig import Rig, wait_until
+from staging import SMALL
+from test_adopt import OwnHost
 
 CELL = "east"
+ATTRIBUTE = "user.pageferry.fence"
+MEMORY = bytes(range(256)) * 4096
+
+
+def recorded(pattern):
+    """Runs a test with each `file` of that name, from every release that has one."""
+    files = sorted(Path(__file__).parent.glob(f"*/{pattern}"))
+    assert files
+    return pytest.mark.parametrize("file", files, ids=lambda it: f"{it.parent.name}/{it.name}")
 
 
 def as_json(shown):
     return json.dumps(shown, default=lambda x: x.hex() if isinstance(x, bytes) else vars(x))
 
 
-def record(rig, folder):
+def history(rig, folder):
+    """The history with its recordings, and the fleet's intent."""
     plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
     a, b = (Machine(rig, name, CELL, name, plane.addresses(CELL), "64MiB") for name in "ab")
     a.vmms.boot("db", "4MiB")
@@ -50,6 +69,112 @@ def record(rig, folder):
     (folder / "intent").write_bytes(base64.b64decode(stored["kvs"][0]["value"]))
 
 
+def ledgers(rig, folder):
+    """Those of both ends of a move, while the destination loads the VM."""
+    a, b = rig.host("a"), rig.host("b")
+    leaving, arriving = FakeVmm(MEMORY, "db"), FakeVmm(bytes(len(MEMORY)), "db", True, LOAD)
+    assert leaving.attach(a) and arriving.attach(b)
+    move = a.migrate("db", b, 1).id
+    wait_until(lambda: arriving.loaded, "the load")
+    shown = {}
+    for host, vmm in (a, leaving), (b, arriving):
+        now = host.status(move)
+        file = Path(f"/proc/self/fd/{vmm.ledger.fileno()}")
+        name = str(file.readlink()).removeprefix("/memfd:").removesuffix(" (deleted)")
+        (folder / f"{now.role}.ledger.xz").write_bytes(lzma.compress(file.read_bytes()))
+        fields = "id vm role peer memory_bytes".split()
+        shown[now.role] = {"name": name, "move": {key: getattr(now, key) for key in fields}}
+    (folder / "ledgers.json").write_text(as_json(shown) + "\n")
+
+
+def move_away(rig, a, b):
+    (vm := rig.vm(SMALL, name="db")).boot(a)
+    wait_until(lambda: "db" in a.vms(), "the VMM to attach")
+    vm.expect(b)
+    move = a.migrate("db", b, 1).id
+    assert a.wait(move).outcome == b.wait(move).outcome == "completed"
+    wait_until(lambda: not list(a.directory.glob("*.moves/*")), "the notice to go")
+    assert a.stop() == 0
+
+
+def keep_departure(host, file):
+    """Only later releases have it on the disk too."""
+    on_disk, link = host.config["state_dir"] / "left/db", f"{host.vmm_socket}.left/db"
+    file.with_suffix(".link").write_text(os.readlink(link))
+    if on_disk.exists():
+        shutil.copy(on_disk, file.with_suffix(".left"))
+
+
+def marks(rig, folder, storage):
+    """The mark of a VM that has moved from a to b, and a's record of that departure."""
+    (shared := rig.directory / "shared").mkdir()
+    if storage == "image":
+        (shared / "disk").touch()
+    variable = dict(image=("GUEST_DISK", shared / "disk"), directory=("FENCE", shared))[storage]
+    with mock.patch.dict(os.environ, {f"PAGEFERRY_{variable[0]}": str(variable[1])}):
+        move_away(rig, a := rig.host("a"), rig.host("b"))
+    mark = os.getxattr(shared / "disk", ATTRIBUTE) if storage == "image" else None
+    (folder / f"{storage}.mark").write_bytes(mark or (shared / "db").read_bytes())
+    keep_departure(a, folder / storage)
+
+
+def departure(rig, folder):
+    """That of a VM without a fence."""
+    move_away(rig, a := rig.host("a"), rig.host("b"))
+    keep_departure(a, folder / "unfenced")
+
+
+def listing(host):
+    return host.cli("--json", "list").stdout
+
+
+def attempts(rig, folder):
+    """Of a domain that QEMU itself has moved."""
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    (domain := LoadedDomain(cloud)).boot(alpha)
+    alpha.virsh("migrate-setmaxdowntime", domain.name, 60_000)
+    Move(domain, alpha, beta, "--parallel").succeed()
+    agent = alpha.agent
+    wait_until(lambda: "OUTCOME_COMPLETED" in listing(agent), "its ending")
+    assert agent.stop() == 0
+    agent.start()
+    shutil.copy(agent.config["state_dir"] / "libvirt.attempts", folder)
+    (folder / "attempts.json").write_text(listing(agent))
+
+
+def adoptable_files(host):
+    """The text of each file that `adopt` may change, or where it links to."""
+    patterns = "etc/libvirt/*", "etc/pageferry/*", "usr/bin/qemu*", "var/lib/dpkg/diversions"
+    return {
+        str(file.relative_to(host.root)): (
+            {"link": str(file.readlink())}
+            if file.is_symlink()
+            else {"text": file.read_text(), "mode": file.stat().st_mode & 0o777}
+        )
+        for pattern in patterns
+        for file in sorted(host.root.glob(pattern))
+    }
+
+
+def adoption(rig, folder):
+    before = adoptable_files(host := OwnHost(rig))
+    host.run("pageferry adopt")
+    files = dict(before=before, after=adoptable_files(host))
+    (folder / "adopted.json").write_text(as_json(files) + "\n")
+
+
+FORMATS = {
+    "history": history,
+    "ledgers": ledgers,
+    "image": lambda rig, folder: marks(rig, folder, "image"),
+    "directory": lambda rig, folder: marks(rig, folder, "directory"),
+    "departure": departure,
+    "attempts": attempts,
+    "adoption": adoption,
+}
+
 if __name__ == "__main__":
-    with Rig() as rig:
-        record(rig, Path(sys.argv[1]))
+    (into := Path(sys.argv[1])).mkdir(exist_ok=True)
+    for chosen in sys.argv[2:] or FORMATS:
+        with Rig() as own_rig:
+            FORMATS[chosen](own_rig, into)
