@@ -30,7 +30,7 @@ inline constexpr uint64_t kStateNoteOffset = 4056;  // This must never change.
 // stale, and an agent that does not know this finds no state.
 inline constexpr uint64_t kUnmarkedStateOffset = 4024;  // This must never change.
 
-// The agent writes the migration's id here, for the fence. That of 17adea34 leaves both words zero.
+// The agent writes the migration's id here, for the fence. Zero means that it is not known.
 inline constexpr uint64_t kMoveOffset = 4016;  // This must never change.
 // At a destination, its attempt. At a source, one that has proof that it never ran the VM.
 inline constexpr uint64_t kAttemptOffset = 4008;  // Nor must this.

@@ -42,8 +42,8 @@ struct Traits {
   // Such as "the machine type". A destination needs each of the source's, and the same.
   std::map<std::string, std::string> things;
 
-  // The lines of the rest start with `=`. 17adea34 passes over those, where it would take
-  // any other for a thing that its own VMMs lack.
+  // The lines of the rest start with `=`. An agent passes over such a line if it does not know it,
+  // and takes any other for one of `things`.
 
   // Why the VM cannot leave this VMM now, or come to it.
   std::string obstacle;

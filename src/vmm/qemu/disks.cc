@@ -20,7 +20,7 @@ using Format = std::array<char, 8>;
 constexpr Format kInventory = {'P', 'F', 'I', 'N', 'V', 'E', 'N', 'T'};
 constexpr Duration kPatienceForBases = 1s;  // It counts against the agent's pause_timeout.
 constexpr const char* kTraits = "traits";
-// The released adapter compares no files. It has no such thing either, and so refuses the VM.
+// b1b81e6d's adapter adds this to a state's inventory. The traits say the same.
 constexpr const char* kReplaced = "the image that was replaced while the VM had it open";
 
 // A state ends with three inventories, each as JSON and followed by this: one of traits, one of
@@ -46,14 +46,6 @@ Inventory take_last_inventory(std::span<const char>& state) {
   std::span text = state.subspan(end - trailer.inventory_bytes, trailer.inventory_bytes);
   state = state.first(end - text.size());
   return Json::parse(text.begin(), text.end()).get<Inventory>();
-}
-
-std::string replaced_image(const Traits::Disks& disks) {
-  for (const auto& [_, disk] : disks) {
-    auto image = std::ranges::find_if(disk.images, &ImageTraits::is_replaced);
-    if (!disk.is_copied && image != disk.images.end()) return image->name;
-  }
-  return {};
 }
 
 bool has_copy_to_sample(const Traits::Disks& sources, const Traits::Disks& own) {
@@ -143,8 +135,7 @@ Disks::Demands Disks::demands(const Traits& lasting) {
   for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
   bool has_changed = !needs.empty();
   needs.insert(ram_.inventory().begin(), ram_.inventory().end());
-  if (std::string name = replaced_image(leaving_); !name.empty()) needs[kReplaced] = name;
-  // The agents compare these first, but not if one is older, or has outlived this QEMU.
+  // The agents compare these first, but not if one has outlived this QEMU.
   Traits traits{.cpu = lasting.cpu, .cpu_settings = lasting.cpu_settings, .disks = leaving_};
   std::string bytes = with_trailer({{kTraits, traits.text(SIZE_MAX)}});
   // A commit makes a base as large as its overlay.
