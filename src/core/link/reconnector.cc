@@ -14,6 +14,9 @@ constexpr int kLongestQueue = 32;
 
 constexpr unsigned kQueuingLane = 2;
 
+// A VMM's word that it is at work lapses within seconds, and the wait then counts as an outage.
+constexpr Duration kBetweenQuestions = 250ms;
+
 // A late answer is forgotten once the destination has been prompt for this many times as long.
 constexpr int kMemory = 8;
 
@@ -77,7 +80,8 @@ void Reconnector::note_slowness(Duration silence, Instant now) {
   shared_.slow_until = std::max(shared_.slow_until.load(), slow_until_);
 }
 
-bool Reconnector::handle_down(Instant now) {
+bool Reconnector::handle_down(Instant now, bool awaits_vmm) {
+  awaits_vmm_ = awaits_vmm;
   if (up_) down_since_ = now;
   return std::exchange(up_, false);
 }
@@ -101,8 +105,9 @@ Instant Reconnector::next_look(Instant now) const {
 
 // An outage is made longer by a sixteenth at most.
 Duration Reconnector::pause(Instant now) const {
-  return before_timeout(std::clamp<Duration>((now - down_since_) / 16, 1ms, settings_.silence),
-                        now);
+  const Duration longest =
+      awaits_vmm_ ? std::min(settings_.silence, kBetweenQuestions) : settings_.silence;
+  return before_timeout(std::clamp<Duration>((now - down_since_) / 16, 1ms, longest), now);
 }
 
 }  // namespace pageferry

@@ -40,8 +40,9 @@ class Reconnector {
   // held up, and the destination is not to blame.
   void handle_sleep(Instant until) { listening_until_ = until; }
   void handle_frame(Instant now);
-  // Returns true if the lane had been up.
-  bool handle_down(Instant now);
+  // Returns true if the lane had been up. With `awaits_vmm`, no call was made, because the VMM here
+  // is still at work on what the call needs.
+  bool handle_down(Instant now, bool awaits_vmm = false);
 
   // The connection is given up after this long without a byte.
   Duration patience(Instant now) const;
@@ -62,6 +63,7 @@ class Reconnector {
 
   bool is_new_;
   bool up_ = false;
+  bool awaits_vmm_ = false;
   Instant down_since_;
   uint64_t calls_ = 0;  // Since then.
   Duration call_patience_{};

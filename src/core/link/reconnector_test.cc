@@ -148,5 +148,15 @@ TEST_F(ReconnectorTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
   EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
 }
 
+TEST(Reconnector, BacksOffFromAPeerButNotFromTheVmmThatItAwaits) {
+  Reconnector::Shared shared;
+  Reconnector lane(shared, LaneId::of(Channel::kUrgent, 0), {.silence = 5s}, true, kStart);
+  const Instant now = kStart + 10min;
+  lane.handle_down(now, /*awaits_vmm=*/true);
+  EXPECT_LE(lane.pause(now), 250ms);
+  lane.handle_down(now);
+  EXPECT_EQ(lane.pause(now), 5s);
+}
+
 }  // namespace
 }  // namespace pageferry
