@@ -26,7 +26,14 @@ def test_it_sees_that_the_waiting_vmms_tmpfs_is_too_small(rig, a, b):
     assert said.returncode == WOULD_NOT_MOVE, said.stdout
 
 
-def test_it_sees_that_the_waiting_vmm_allows_no_lending(rig, a, b):
+@pytest.mark.parametrize("cpuinfo", ["readable", "hidden"])
+def test_it_sees_that_the_waiting_vmm_allows_no_lending(rig, b, cpuinfo):
+    """A source that knows no flags of its CPU has nothing to tell of this VM's machine."""
+    a = rig.host("a", start=False)
+    if cpuinfo == "hidden":
+        hide = 'mount --bind /dev/null /proc/cpuinfo && exec "$@"'
+        a.agent_wrapper = ["unshare", "--mount", "sh", "-c", hide, "-"]
+    a.start()
     vm = rig.vm(SMALL)
     vm.boot(a), vm.expect(b, "--untracked-writes")
     said = dry_run_of_a_failure(a, b, vm, "lend", "--lend-pages")

@@ -117,8 +117,8 @@ Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::s
                                       hello.ticket == Ticket{}};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
   const Traits theirs = Traits::parse(hello.traits);
-  Traits ours =
-      vmm && !hello.traits.empty() ? PF_TRY((*vmm)->traits_for(hello.id.value)) : Traits();
+  const bool needs_traits = !hello.traits.empty() || hello.lend_pages;
+  Traits ours = vmm && needs_traits ? PF_TRY((*vmm)->traits_for(hello.id.value)) : Traits();
   const bool lacks_lending = hello.lend_pages && ours.forbids_lending;
   Result<> can_run = check_can_run(theirs, on_this_host(std::move(ours), root));
   if (can_run && lacks_lending) can_run = fail("{}", Traits::kForbidsLending);
