@@ -115,6 +115,20 @@ def test_every_system_test_is_in_one_job_and_a_quick_run_has_every_file(monkeypa
     assert len(quick) < len(everything) / 2
 
 
+def test_a_change_is_checked_by_its_own_tests_and_a_sample_of_its_area(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "lab"))
+    changed = ["src/fleet/cell.cc", "tests/test_cancel.py", "docs/qemu.md"]
+    jobs = list(plan.for_change(plan.Build(""), changed, Costs("")))
+    tests = {test for job in jobs for test in job.tests}
+    own = plan.system_tests(plan.Build(""), ["tests/test_cancel.py"], Costs(""))
+    assert {test for job in own for test in job.tests} < tests
+    files = {test.partition("::")[0] for test in tests}
+    assert {"tests/test_fleet.py", "tests/test_documents.py"} < files
+    assert not {"tests/test_qemu.py", "tests/test_links.py"} & files
+    names = {job.name for job in jobs}
+    assert {"format", "lint/cpp", "release/unit/fleet"} < names and "figures" not in names
+
+
 def test_a_job_that_is_chosen_brings_what_it_needs():
     jobs = [shell("build", ""), shell("a", "", needs=("build",)), shell("c", "")]
     assert [job.name for job in ctest.select(jobs, "^a$")] == ["build", "a"]
@@ -140,6 +154,9 @@ def test_realtime_tests_that_run_at_once_share_no_cores(monkeypatch):
 def test_idle_jobs_take_seats_for_their_threads():
     seats = {job.name: LARGE.seats_of(job)[1] for job in plan.chores()}
     assert (seats["model"], seats["lint/cpp"]) == (8, LARGE.seats()[Lane.IDLE])
+    build = next(plan.builds([plan.Build("thread")]))
+    cheap = seats["model"] + seats["format"] + seats["lint/scripts"]
+    assert LARGE.seats_of(build)[1] + cheap <= LARGE.seats()[Lane.IDLE]
 
 
 @pytest.mark.parametrize(

@@ -1,23 +1,33 @@
-"""The scenarios' figures on virtual time are those of the committed table."""
-
-import os
-import platform
+"""The comparison of the scenarios' figures on virtual time, which ./dev figures makes."""
 
 import figures
-import pytest
-
-# Other tests run meanwhile.
-MOST_JOBS = 8
+from changes import git
 
 
-@pytest.mark.heavy
-@pytest.mark.timeout(900)
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="other CPUs round differently")
-def test_no_figure_has_changed_unnoticed():
-    table = figures.make_table(jobs=min(len(os.sched_getaffinity(0)), MOST_JOBS))
-    if changed := figures.changes(figures.TABLE.read_text(), table):
-        advice = "If these changes are meant, run ./dev figures, and commit its table with them."
-        pytest.fail("\n".join([*changed, *figures.refusals(table), advice]), pytrace=False)
+def test_figures_are_held_to_the_latest_commit_that_declares_them(tmp_path):
+    def commit(message):
+        git(
+            "-c",
+            "user.name=a",
+            "-c",
+            "user.email=a@a",
+            "commit",
+            "--allow-empty",
+            "-m",
+            message,
+            root=tmp_path,
+        )
+        return git("rev-parse", "HEAD", root=tmp_path).strip()
+
+    git("init", "-q", root=tmp_path)
+    commit("old\n\nFigures: before the release")
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/RELEASE").write_text(release := commit("release"))
+    commit("core: mention Figures: in passing")
+    assert figures.last_declared(tmp_path) == release
+    declared = commit("core: pace less\n\nFigures: precopy is shorter")
+    commit("later")
+    assert figures.last_declared(tmp_path) == declared
 
 
 def test_changes_are_listed_by_scenario_with_the_largest_first():

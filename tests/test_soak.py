@@ -32,6 +32,18 @@ def test_a_planted_bug_fails_the_soak_and_what_it_prints_replays_it(tmp_path, mo
     assert re.search(r"seed \d+ breaks .*", replay.stdout)[0] in done.stdout
 
 
+def test_the_simulators_seeds_change_only_with_what_it_is_built_from(tmp_path):
+    def seed_after_adding(name):
+        (file := tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text("1")
+        return soak.seed_of_sources("", tmp_path, of_simulator=True)
+
+    first = seed_after_adding("src/core/a.cc")
+    others = "src/agent/a.cc", "src/core/a_test.cc", "lab/rig/a.py"
+    assert {seed_after_adding(name) for name in others} == {first}
+    assert len({first, seed_after_adding("src/driver/a.h"), seed_after_adding("lab/sim/a.cc")}) == 3
+
+
 def test_the_seeds_of_ci_change_with_the_code_and_not_with_its_folder_or_documents(tmp_path):
     def seed(folder, code, notes="", sanitize=""):
         (source := tmp_path / folder / "src").mkdir(parents=True, exist_ok=True)

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import changes
 from rig import hugepages, run_tool
 from rig.units import GiB, MiB
 
@@ -31,6 +32,8 @@ def _parse() -> tuple[argparse.Namespace, list[str]]:
     extent("--quick", action="store_true", help="the unit tests, and a few tests of each file")
     about = "also lint, the model, the fuzzers, both sanitizers and a round of the soak"
     extent("--everything", action="store_true", help=about)
+    about = "lint, the unit tests, and the system tests nearest to what differs from COMMIT [main]"
+    extent("--changed", nargs="?", const="main", metavar="COMMIT", help=about)
     add = parser.add_argument
     add("--only", default="", metavar="REGEX", help="only the jobs with such names")
     add("--list", action="store_true", help="print the jobs, and run none")
@@ -42,6 +45,8 @@ def _plan(options: argparse.Namespace, words: list[str]) -> Iterator[Job]:
     others = [plan.Build(each) for each in plan.SANITIZERS if options.everything]
 
     def tests(build: plan.Build) -> list[Job]:
+        if options.changed:
+            return list(plan.for_change(build, changes.since(options.changed), costs))
         light = ["-m", "not heavy"] if build in others else []
         jobs = list(plan.system_tests(build, [*light, *words], costs, options.quick))
         if not words:
@@ -79,7 +84,7 @@ def main() -> bool:
 
     folder = _new_folder()
     try:
-        if machine.has_lanes and not words and not options.only:
+        if machine.has_lanes and not words and not options.only and not options.changed:
             for page_bytes, size in _HUGE_BYTES.items():
                 hugepages.stock(page_bytes, size // page_bytes)
         with steal.Gate(folder) as gate:

@@ -36,7 +36,9 @@ class Job(NamedTuple):
     forbidden: str = ""  # It fails if its output has this text.
     compiles: bool = False  # It takes all the cores that it can get, and needs no root.
     is_favoured: bool = False  # In the idle lane, its threads go before those of the others.
-    width: int = 1  # In the idle lane, how many threads it runs at once, unless it compiles.
+    width: int = (
+        1  # In the idle lane, its seats: one for each thread. A compiler gets all by default.
+    )
 
 
 class Result(NamedTuple):

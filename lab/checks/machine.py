@@ -66,7 +66,7 @@ class Machine(NamedTuple):
         elif lane == Lane.SHARED:
             seats = max(math.ceil(job.cost.cores * _SEATS_PER_CORE - 0.5), self._least_seats())
         elif lane == Lane.IDLE:
-            seats = most if job.compiles else job.width
+            seats = most if job.compiles and job.width == 1 else job.width
         else:
             seats = max(1, round(job.cost.cores)) if lane == Lane.OWN else 1
         return lane, min(seats, most)

@@ -8,10 +8,11 @@ import shlex
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import changes
 import soak
 
 from . import ROOT
@@ -26,6 +27,8 @@ _QUICK_S_PER_FILE = 20
 # Both of the time and of the busy cores, for a job that has yet to be measured under a sanitizer.
 _SANITIZER_SLOWDOWN = 1.4
 _MODEL_SEARCHES = 8  # As many as lab/model/check.sh runs at once.
+# A build that tests wait for leaves the other seats of its lane to the cheap checks.
+_BUILD_SEATS = 16
 _LANES = {"realtime_cores": Lane.REALTIME, "own_cores": Lane.OWN}
 _PYTEST = [sys.executable, "-m", "pytest", "-p", "checks.plugin"]
 _DEV = str(ROOT / "dev")
@@ -63,10 +66,6 @@ class Build(NamedTuple):
         return job._replace(variables=self.variables, needs=(f"{self.name}/build",))
 
 
-# Tests wait for these, so other idle work does too.
-_AWAITED = (*(f"{Build(sanitize).name}/build" for sanitize in SANITIZERS), RELEASED)
-
-
 def _chore(name: str, words: str, cost: Cost) -> Job:
     job = Job(name, [_DEV, *words.split()], f"./dev {words}", cost, Lane.IDLE)
     return job._replace(variables=Build("").variables)
@@ -74,25 +73,34 @@ def _chore(name: str, words: str, cost: Cost) -> Job:
 
 def _simulated(job: Job, has_long_seeds: bool) -> Job:
     """Its time is virtual, but the simulator takes a seed that lasts five minutes for hung."""
-    return job._replace(
-        lane=Lane.IDLE, after=_AWAITED, is_favoured=has_long_seeds, width=soak.CORES_PER_RUN
-    )
+    return job._replace(lane=Lane.IDLE, is_favoured=has_long_seeds, width=soak.CORES_PER_RUN)
 
 
 def builds(wanted: Sequence[Build]) -> Iterator[Job]:
     """They run one at a time, in this order, which their costs express."""
     for order, build in enumerate(wanted):
         job = _chore(f"{build.name}/build", "build", Cost(600 - order, 1))
+        job = job._replace(width=_BUILD_SEATS)
         yield job._replace(repeat=f"{build.dev} build", variables=build.variables, compiles=True)
     # Without git's history there is no release to build, and its tests say so.
     command = ["sh", "-c", '"$0" released || [ $? = 3 ]', _DEV]
-    yield _chore(RELEASED, "released", Cost(500, 1))._replace(command=command, compiles=True)
+    job = _chore(RELEASED, "released", Cost(500, 1))
+    yield job._replace(command=command, compiles=True, width=_BUILD_SEATS)
+
+
+def _quick_chores() -> Iterator[Job]:
+    yield _chore("format", "format --check", Cost(300, 1))
+    yield _chore("lint/scripts", "lint scripts", Cost(300, 1))._replace(is_favoured=True)
+
+
+def _figures() -> Job:
+    return _chore("figures", "figures", Cost(300, 1))._replace(compiles=True)
 
 
 def chores() -> Iterator[Job]:
     yield _chore("model", "model", Cost(400, 1))._replace(is_favoured=True, width=_MODEL_SEARCHES)
-    yield _chore("format", "format --check", Cost(300, 1))
-    yield _chore("lint/scripts", "lint scripts", Cost(300, 1))._replace(is_favoured=True)
+    yield from _quick_chores()
+    yield _figures()
     yield _chore("fuzz/build", "fuzz --build", Cost(400, 1))._replace(compiles=True)
     yield _chore("lint/cpp", "lint cpp", Cost(300, 1))._replace(compiles=True)
     # The clock ends a fuzzer, so a starved one would try less.
@@ -170,6 +178,10 @@ def _runs_of(tests: Sequence[_Test], seconds: float) -> Iterator[list[_Test]]:
     yield run
 
 
+def _all(tests: list[_Test]) -> Iterator[_Test]:
+    yield from tests
+
+
 def _sample(tests: list[_Test]) -> Iterator[_Test]:
     """Of each file, one case of each of its quickest tests."""
     for _, of_file in itertools.groupby(sorted(tests, key=lambda t: t.file), lambda t: t.file):
@@ -181,6 +193,12 @@ def system_tests(
     build: Build, words: list[str], costs: Costs, is_quick: bool = False
 ) -> Iterator[Job]:
     """`words` are for pytest."""
+    return _system_jobs(build, words, costs, _sample if is_quick else _all)
+
+
+def _system_jobs(
+    build: Build, words: list[str], costs: Costs, choose: Callable[[list[_Test]], Iterator[_Test]]
+) -> Iterator[Job]:
     tests, broken = _list_tests(build, words, costs)
     options = [word for word in words if not re.search(r"\.py(::|$)|^tests/?$", word)]
     seed = "".join(re.findall(r" --seed[ =]\d+", " " + " ".join(words)))
@@ -195,7 +213,7 @@ def system_tests(
 
     for file in broken:  # It may only lack a program that is yet to be built.
         yield job(file, (), Cost(10 * _JOB_S, 1))
-    tests = sorted(_sample(tests) if is_quick else tests, key=lambda test: test.kind)
+    tests = sorted(choose(tests), key=lambda test: test.kind)
     for (file, lane, needs_release, _), alike in itertools.groupby(tests, lambda t: t.kind):
         for run in _runs_of(list(alike), _JOB_S):
             cost = total([test.cost for test in run])
@@ -203,12 +221,35 @@ def system_tests(
             yield made._replace(lane=lane, needs=made.needs + (RELEASED,) * needs_release)
 
 
+def for_change(build: Build, changed: list[str], costs: Costs) -> Iterator[Job]:
+    """Lint, the unit tests, all of the changed test files, and a sample of the nearest others."""
+
+    def choose(tests: list[_Test]) -> Iterator[_Test]:
+        near = changes.nearest_tests(changed, {test.file for test in tests}) - set(changed)
+        yield from (test for test in tests if test.file in changed)
+        yield from _sample([test for test in tests if test.file in near])
+
+    yield from _quick_chores()
+    if sources := [file for file in changed if file.endswith(".cc") and (ROOT / file).exists()]:
+        yield _chore("lint/cpp", f"lint cpp {' '.join(sources)}", Cost(60, 1))._replace(
+            compiles=True
+        )
+    if any(map(changes.moves_figures, changed)):
+        yield _figures()
+    yield from unit_tests(build, costs, is_quick=not any(map(changes.is_simulated, changed)))
+    yield from _system_jobs(build, [], costs, choose)
+
+
 def soaks(build: Build, costs: Costs) -> Iterator[Job]:
     """One round, with the seeds of these sources. Under a sanitizer, only the simulator's."""
-    seed = soak.seed_of_sources(build.sanitize)
+    yield from _soaks(build, costs, is_simulated=True)
+    yield from [] if build.sanitize else _soaks(build, costs, is_simulated=False)
+
+
+def _soaks(build: Build, costs: Costs, is_simulated: bool) -> Iterator[Job]:
+    seed = soak.seed_of_sources(build.sanitize, of_simulator=is_simulated)
     for run in soak.first_round(seed, bool(build.sanitize)):
-        is_simulated = run.name.startswith("sim")
-        if build.sanitize and not is_simulated:
+        if run.name.startswith("sim") != is_simulated:
             continue
         words = [f"--seed={seed}", run.label]
         command = [sys.executable, "-m", "soak", "--keep={folder}", *words]

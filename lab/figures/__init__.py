@@ -1,17 +1,15 @@
-"""Plays every scenario in the simulator, and keeps the figures in a table; see ../sim/README.md."""
+"""Plays every scenario in the simulator, and compares two commits; see ../sim/README.md."""
 
 import concurrent.futures
+import functools
 import json
 import os
 import subprocess
 import tempfile
-from pathlib import Path
 
-from rig import PROGRAMS
+from changes import ROOT, git
 from rig.units import parse_size
 
-LAB = Path(__file__).parents[1]
-TABLE = LAB / "figures/table.txt"
 # With two, the gap between them shows how much of a change is only another roll of the dice.
 SEEDS = (1, 2)
 # Memory and the times of events are divided by this. At 4, a VM on 1 GiB pages still has more than
@@ -25,11 +23,6 @@ _VM_FIGURES = (
     *("throttled_s", "stall_s", "late_s", "faults.count", "faults.p50_ms", "faults.p99_ms"),
     *("faults.max_ms", "local_faults.count", "local_faults.p99_ms"),
 )
-_HEADING = f"""\
-# Written by ./dev figures, on virtual time. Do not edit or merge it by hand.
-# Each scenario has 1/{SHRINK} of its memory, and 1/{SHRINK_BALLAST} of its ballast.
-# The last columns are the seeds {" and ".join(map(str, SEEDS))}. A figure that is 0 is left out.
-"""
 
 
 class Refused(Exception):
@@ -48,12 +41,12 @@ def _shrunk(scenario):
     return scenario
 
 
-def _play(file, seed):
+def _play(simulator, file, seed):
     """Returns the figures by name."""
     with tempfile.NamedTemporaryFile("w") as small:
         small.write(json.dumps(_shrunk(json.loads(file.read_text()))))
         small.flush()
-        command = [PROGRAMS / "pageferry-sim", "--scenario", small.name, "--seed", str(seed)]
+        command = [simulator, "--scenario", small.name, "--seed", str(seed)]
         played = subprocess.run(
             command, capture_output=True, text=True, env=os.environ | _PLAIN_LIBM
         )
@@ -81,13 +74,21 @@ def _rows(scenario, plays):
             yield f"{scenario:22}{name:26}" + "".join(f"{run[name]:>13}" for run in runs)
 
 
-def make_table(jobs):
-    """Returns the text that TABLE should have."""
-    files = sorted((LAB / "scenarios").glob("*.json"))
+def make_table(checkout, jobs):
+    """Plays the scenarios of a checkout in its own simulator, which must have been built."""
+    files = sorted((checkout / "lab/scenarios").glob("*.json"))
+    play = functools.partial(_play, checkout / "build/release/bin/pageferry-sim")
     with concurrent.futures.ThreadPoolExecutor(jobs) as pool:
-        plays = {file.stem: [pool.submit(_play, file, seed) for seed in SEEDS] for file in files}
+        plays = {file.stem: [pool.submit(play, file, seed) for seed in SEEDS] for file in files}
         blocks = ["".join(f"{row}\n" for row in _rows(*each)) for each in plays.items()]
-    return "\n".join([_HEADING, *blocks])
+    return "\n".join(blocks)
+
+
+def last_declared(root=ROOT):
+    """The latest commit that says how it has changed the figures, or else the last release."""
+    release = (root / "lab/RELEASE").read_text().split()[0]
+    found = git("log", "-1", "--format=%H", "--grep=^Figures: ", f"{release}..HEAD", root=root)
+    return found.strip() or release
 
 
 def _parse(table):
