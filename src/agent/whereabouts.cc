@@ -1,9 +1,10 @@
 #include "agent/whereabouts.h"
 
 #include <algorithm>
-#include <set>
+#include <span>
 #include <sstream>
 #include <thread>
+#include <vector>
 
 #include "agent/dry_run/inquiry.h"
 #include "agent/observing/status.h"
@@ -17,10 +18,10 @@ namespace {
 using enum Finding::Kind;
 using vmm::Departure;
 
+constexpr Duration kPatienceForAHost = 3s;
 // The library waits 10 s for its agent.
-constexpr Duration kPatience = 3s;
+constexpr Duration kPatienceForAll = 8s;
 constexpr Duration kBetweenQuestions = 100ms;
-constexpr size_t kMostHops = 32;
 
 // No frame has a field for the next host, so a Reject's reason has it behind one of these words.
 constexpr std::string_view kReferral = "sent-on";
@@ -59,12 +60,12 @@ std::string own_address(const Config& config) {
 std::string circle_at(std::string_view move) { return fmt::format("{}{}\n", kCircle, move); }
 
 // Whoever follows the VM here later is sent on to the asker. `next` is this host's record, which
-// gives way only if it leads round in a circle.
+// gives way only if it leads round in a circle, and is not firm: nothing proves the asker's claim.
 void note_asker(Host& host, const wire::Hello& question, const std::string& peer,
                 const std::optional<Departure>& next) {
   const std::string vm(question.vm.view());
   const std::string head = fmt::format("{}{}", next ? circle_at('#' + next->move) : "", kAsker);
-  if (!question.traits.starts_with(head)) return;
+  if (!question.traits.starts_with(head) || (next && next->is_firm())) return;
   uint16_t port = 0;
   std::string name = peer;
   std::istringstream(question.traits.substr(head.size(), kMaxHostBytes)) >> port >> name;
@@ -113,6 +114,22 @@ Result<bool> ask_until(const Host& host, const std::string& vm, const Departure&
   }
 }
 
+struct Hop {
+  Departure asked;
+  Departure referral;
+};
+
+// Has the first other host on the circle that is willing turn its record to this host.
+void open_circle(const Host& host, const std::string& vm, std::span<const Hop> circle,
+                 const Departure& own, Instant deadline) {
+  for (const auto& [asked, referral] : circle) {
+    if (referral.move == '#' + own.move) continue;
+    std::ignore = ask_once(host, vm, asked, deadline, circle_at(referral.move));
+    const Result<bool> again = ask_once(host, vm, asked, deadline);
+    if (again || referral_in(again.error()) != referral) return;
+  }
+}
+
 // Its VMM need not live for that.
 bool may_hold_copy(const Record& move) {
   return !has_ended(move.stage) && (move.role == Role::kSource || move.stage >= Stage::kPaused);
@@ -136,25 +153,27 @@ bool has_unheard_vmm(Host& host, Attendance& attendance, const std::string& vm) 
 }  // namespace
 
 Finding search(const Host& host, const std::string& vm, const Departure& departure) {
-  const Instant deadline = now() + kPatience;
-  std::set<std::string> followed;
+  const Instant last_deadline = now() + kPatienceForAll;
+  std::vector<Hop> way;
   bool follows_a_lead = false;
   for (Departure to = departure;;) {
+    const Instant deadline = std::min(now() + kPatienceForAHost, last_deadline);
     Result<bool> runs = ask_until(host, vm, to, deadline);
     if (runs && !*runs) return {kNowhere};
     if (runs) return {kRuns, fmt::format("has moved to {} and runs there", to.peer)};
     std::optional<Departure> next = referral_in(runs.error());
-    const bool is_dead_end = !next || followed.size() == kMostHops;
+    const bool is_dead_end = !next || now() >= last_deadline;
     if (is_dead_end && follows_a_lead) return {kNowhere};
     if (is_dead_end)
       return {kUnknown, fmt::format("was sent to {}, which has not ruled that out: {}", to.peer,
                                     runs.error().message)};
     // A VM that has come round, or was lost on its way back, leaves a circle. No host on that has
     // said no, and so none has noted the asker.
-    if (!followed.insert(next->text()).second) {
-      std::ignore = ask_once(host, vm, to, deadline, circle_at(next->move));
+    if (auto first = std::ranges::find(way, *next, &Hop::referral); first != way.end()) {
+      open_circle(host, vm, {first, way.end()}, departure, deadline);
       return {kNowhere};
     }
+    way.push_back({to, *next});
     follows_a_lead |= !next->needs_denial();
     to = *next;
     to.ticket = departure.ticket;

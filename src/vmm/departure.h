@@ -26,11 +26,12 @@ struct Departure {
   std::string address;  // With the port. It is empty if there is nobody to ask.
   uint64_t bytes = 0;   // For an agent of 17adea34, which compares the VM's size.
   Refuses refuses = Refuses::kAlways;
-  Ticket ticket;  // As its VMM presented it, if it has a manager.
+  Ticket ticket;  // As its VMM presented it, if it has a manager. Such a record is never firm.
 
   void note_no_fence() {
     if (refuses == Refuses::kUnlessFenced) refuses = Refuses::kUnlessDenied;
   }
+  bool is_firm() const { return refuses == Refuses::kAlways; }
   bool needs_denial() const { return refuses >= Refuses::kUnlessDenied; }
   // Unless the VM has come back since, such a link may tell of its latest move.
   bool is_of_last_release() const { return refuses == Refuses::kIfItRuns && move.empty(); }
