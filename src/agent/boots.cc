@@ -28,6 +28,11 @@ bool may_have_taken_it(const v1::Migration& past) {
   return past.role() == v1::ROLE_SOURCE && !past.managed() && !to_move(past).has_stayed();
 }
 
+bool refuses_boot(whereabouts::Finding::Kind finding, const Departure& left) {
+  using enum whereabouts::Finding::Kind;
+  return finding == kRuns || (finding == kUnknown && left.needs_denial());
+}
+
 }  // namespace
 
 // An agent of 17adea34 notes a departure only at its end, and removes no record. So each VM's
@@ -69,6 +74,12 @@ Result<> Boots::admit(const Vm& vm) {
   return {};
 }
 
+Result<> Boots::admit_managed(const Vm& vm) {
+  PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_RUNNING));
+  host_.departures.note_unseen_return(vm->name(), vm->ticket());
+  return {};
+}
+
 Result<> Boots::check(const vmm::MayBoot& question, pid_t caller) {
   if (question.ticket != Ticket{}) return check_managed(question);
   PF_TRY(look({.socket = host_.config.local.vmm_socket,
@@ -79,13 +90,17 @@ Result<> Boots::check(const vmm::MayBoot& question, pid_t caller) {
   return host_.vms.check_has_no_twin(question.name);
 }
 
-// A manager moves its VMs unseen too, and has to be able to start them when another host is lost.
+bool Boots::needs_denial(const vmm::MayBoot& question) const {
+  const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
+  return left && left->ticket == question.ticket && left->needs_denial();
+}
+
+// A manager moves its VMs unseen too, so a refusal does not make the record firm.
 Result<> Boots::check_managed(const vmm::MayBoot& question) {
   const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
   if (!left || left->ticket != question.ticket) return {};
   auto [kind, text] = whereabouts::search(host_, question.name, *left);
-  if (kind == whereabouts::Finding::Kind::kRuns)
-    return vmm::refuse_as_departed(question.name, text);
+  if (refuses_boot(kind, *left)) return vmm::refuse_as_departed(question.name, text);
   std::ignore = host_.departures.forget_unless_changed(question.name, left);
   return {};
 }
@@ -134,15 +149,13 @@ Result<> Boots::check_is_not_expected(const std::string& vm, pid_t caller) {
 }
 
 Result<> Boots::check_runs_nowhere(const std::string& vm, const Departure& left) {
-  using enum Departure::Refuses;
-  using enum whereabouts::Finding::Kind;
   if (left.address.empty()) return vmm::refuse_as_departed(vm, "was last known on another host");
-  if (left.refuses == kAlways) {
+  if (left.is_firm()) {
     return vmm::refuse_as_departed(
         vm, fmt::format("was sent to {}, and a boot has been refused here since", left.peer));
   }
   auto [kind, text] = whereabouts::search(host_, vm, left);
-  if (kind == kNowhere || (kind == kUnknown && !left.needs_denial())) return {};
+  if (!refuses_boot(kind, left)) return {};
   host_.departures.make_firm(vm);
   return vmm::refuse_as_departed(vm, text);
 }

@@ -5,7 +5,7 @@
 
 namespace pageferry {
 
-// Admits the VMMs that have neither a migration nor a manager, and boot their VMs or run them.
+// Admits the VMMs that have no migration, and boot their VMs or run them.
 // Any thread may use it.
 class Boots {
  public:
@@ -14,9 +14,13 @@ class Boots {
 
   // `vm` has been authenticated. It may wait for another host, for a few seconds.
   Result<> admit(const Vm& vm);
+  // A manager has started its VM already, so no record refuses that.
+  Result<> admit_managed(const Vm& vm);
 
   // Answers as admit() would, for an authenticated process that has yet to become the VMM.
   Result<> check(const vmm::MayBoot& question, pid_t caller);
+  // Whether only another host's answer can admit that boot.
+  bool needs_denial(const vmm::MayBoot& question) const;
 
   // As that of Control.
   Result<> forget_departure(const std::string& vm);

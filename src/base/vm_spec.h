@@ -26,6 +26,10 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+// How a VMM says that its VM has no fence for lack of a writable disk. Agents compare the text.
+inline constexpr std::string_view kNoDiskToFence =
+    "it has no disk image, and there is no fence directory";
+
 // Names and shapes come from VMMs and peers. These accept only what is within limits.h, and a name
 // only if it is safe in a path, an argument or a log.
 Result<> validate_vm_name(std::string_view name);

@@ -23,15 +23,6 @@ std::unexpected<Error> refuse_as_handed_over(const std::string& vm, const Notice
               vm, notice.move);
 }
 
-Result<> check_has_not_left(const Boot& boot) {
-  auto left = PF_TRY(Departure::read(Departure::folder_beside(boot.socket), boot.vm));
-  if (left && boot.is_unfenced) left->note_no_fence();
-  if (!left || !left->needs_denial()) return {};
-  return fail(kRefused,
-              "{} would run twice if {} has it, and no agent is here to ask; start the agent first",
-              boot.vm, left->peer);
-}
-
 }  // namespace
 
 // The way out comes first, since a long message is cut short.
@@ -82,9 +73,18 @@ Result<> look_before_calling(const Boot& boot) {
   }
 }
 
+Result<> check_needs_no_agent(const Boot& boot) {
+  auto left = PF_TRY(Departure::read(Departure::folder_beside(boot.socket), boot.vm));
+  if (left && boot.is_unfenced) left->note_no_fence();
+  if (!left || left->ticket != boot.ticket || !left->needs_denial()) return {};
+  return fail(kRefused,
+              "{} would run twice if {} has it, and no agent is here to ask; start the agent first",
+              boot.vm, left->peer);
+}
+
 Result<> check_own_boot(const Boot& boot, bool was_admitted) {
   PF_TRY(check_may_boot(boot, [&](const std::string&) { return !was_admitted; }));
-  return was_admitted ? Result<>() : check_has_not_left(boot);
+  return was_admitted ? Result<>() : check_needs_no_agent(boot);
 }
 
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm) {

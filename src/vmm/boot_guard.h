@@ -36,6 +36,8 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 Result<> look_before_calling(const Boot& boot);
 // And this one afterwards. Without an agent's word, it also fails for a VM that has left.
 Result<> check_own_boot(const Boot& boot, bool was_admitted);
+// Fails if the VM has left, and only another host's answer can admit this boot.
+Result<> check_needs_no_agent(const Boot& boot);
 
 // `since` says what is known of the VM that has left.
 std::unexpected<Error> refuse_as_departed(const std::string& vm, std::string_view since);

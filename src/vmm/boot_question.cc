@@ -46,8 +46,13 @@ Result<> ask_if_it_has_left(const Boot& boot) {
   const std::optional<Departure> left =
       Departure::read(Departure::folder_beside(boot.socket), boot.vm).value_or(std::nullopt);
   if (!left || left->ticket != boot.ticket) return {};
-  const bool is_misjudged = boot.is_unfenced && left->refuses == Departure::Refuses::kUnlessFenced;
-  return is_misjudged || boot.ticket != Ticket{} ? check_verdict(ask_agent(boot)) : Result<>();
+  if (boot.ticket == Ticket{}) {
+    const bool is_misjudged =
+        boot.is_unfenced && left->refuses == Departure::Refuses::kUnlessFenced;
+    return is_misjudged ? check_verdict(ask_agent(boot)) : Result<>();
+  }
+  const Result<Message> answer = ask_agent(boot);
+  return answer ? check_verdict(answer) : check_needs_no_agent(boot);
 }
 
 }  // namespace pageferry::vmm

@@ -14,7 +14,7 @@ Known from earlier testers, in three forms. In each, all agents answered.
 2. An arrival from any but the record's host leaves the record as a lead.
 3. The question has the asker's address. A host that has had the VM, and says no, keeps a lead to the asker.
 
-**What is left.** Silence admits these boots, since an evacuation looks the same. A host that the VM never left asks nobody, so no other can know of a boot there. There is one record for a name, which a namesake's departure replaces. No cure was built for that.
+**What is left.** Silence admits these boots, since an evacuation looks the same, unless [a domain has a disk and no fence](unfenced-domain-starts-on-silence.md). A host that the VM never left asks nobody, so no other can know of a boot there. There is one record for a name, which a namesake's departure replaces. No cure was built for that.
 
 **Two gaps that a tester of this fix showed.** After a round trip the records form a circle, so no host said no, and none noted the asker. The asker now asks the last host once more and names that record, which then leads to the asker. No host on a circle has the VM, so its records tell nothing else. And `virsh restore` asked nobody. It now asks as a start does.
 

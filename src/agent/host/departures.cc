@@ -68,21 +68,23 @@ Result<> Departures::write(const std::string& name, const std::string& text) {
 
 Result<> Departures::note(const std::string& vm, Departure departure, bool is_picked_up) {
   return change(vm, [&](Slot& record) {
-    if (record && record->needs_denial() && departure.refuses == kIfItRuns) return;
+    // A VM with a manager leaves the record of a namesake without one alone.
+    if (record && record->needs_denial() && record->ticket == Ticket{} &&
+        departure.ticket != Ticket{})
+      return;
     bool is_its_own = record && record->move == departure.move;
     const bool outranks_it =
         record && record->refuses == kIfItRuns && departure.refuses != kIfItRuns;
     if (is_picked_up && record && !record->move.empty() && !is_its_own && !outranks_it) return;
-    // A VMM that has gone, or has only just attached again, does not tell of its fence.
-    if (is_its_own && (is_picked_up || record->refuses == kAlways))
-      departure.refuses = record->refuses;
+    if (is_its_own && (is_picked_up || record->is_firm())) departure.refuses = record->refuses;
     record = departure;
   });
 }
 
 void Departures::note_no_fence(const std::string& vm, const std::optional<std::string>& move) {
   std::ignore = change(vm, [&](Slot& record) {
-    if (record && (!move || record->move == move)) record->note_no_fence();
+    if (record && (move ? record->move == move : record->ticket == Ticket{}))
+      record->note_no_fence();
   });
 }
 
@@ -113,6 +115,12 @@ Result<> Departures::note_arrival(const std::string& vm, const std::string& move
     if (record && (record->peer == from || record->address.empty())) record.reset();
     if (record) record->refuses = kIfItRuns;
     if (record && record->move.empty()) record->move = move;
+  });
+}
+
+void Departures::note_unseen_return(const std::string& vm, Ticket ticket) {
+  std::ignore = change(vm, [&](Slot& record) {
+    if (record && record->ticket == ticket) record->refuses = kIfItRuns;
   });
 }
 

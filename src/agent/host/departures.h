@@ -28,6 +28,7 @@ class Departures {
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
   // leaves it alone.
   Result<> note(const std::string& vm, Departure departure, bool is_picked_up);
+  // Without a move, it is a boot without a manager that has found this.
   void note_no_fence(const std::string& vm, const std::optional<std::string>& move);
   // Another host is about to boot the VM. This leaves any record alone.
   void note_lead(const std::string& vm, const Departure& lead);
@@ -42,6 +43,8 @@ class Departures {
   // A VM of that name has come. Unless it is from the host that the record names, it may be
   // another, so the record stays as a lead.
   Result<> note_arrival(const std::string& vm, const std::string& move, std::string_view from);
+  // Its manager has brought the VM back by other means. The record stays as a lead.
+  void note_unseen_return(const std::string& vm, Ticket ticket);
   // That move has ended, and the VM cannot have left.
   void forget_move(const std::string& vm, const std::string& move);
   // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.

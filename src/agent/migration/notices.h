@@ -2,28 +2,38 @@
 
 #include "agent/host/host.h"
 #include "agent/observing/status.h"
+#include "base/vm_spec.h"
 #include "net/endpoint.h"
 #include "vmm/move_notice.h"
 
 namespace pageferry {
 
-// A manager moves its VMs unseen too, and has to be able to start them anywhere. So
-// those leave only a lead, and can do without.
-inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, bool is_picked_up) {
+// When the record of that move has to refuse a boot, by what the VMM has told of its fence.
+inline vmm::Departure::Refuses judge_departure(const Host& host, const Record& move,
+                                               const VmmSession& vm, bool is_picked_up) {
   using enum vmm::Departure::Refuses;
-  // A VMM that has gone tells of no fence. If it had none, no mark names this move.
-  const bool may_have_fence = vm.why_no_fence().value_or(is_picked_up ? "" : "untold").empty();
-  const auto unless_managed = may_have_fence ? kUnlessFenced : kUnlessDenied;
-  Result<> noted =
-      host.departures.note(vm.name(),
-                           {.move = to_string(move.id),
-                            .peer = std::string(move.peer.view()),
-                            .address = join_host_port(move.address.view(), move.urgent_port),
-                            .bytes = Layout(vm.memory().shapes()).bytes(),
-                            .refuses = move.is_managed() ? kIfItRuns : unless_managed,
-                            .ticket = vm.ticket()},
-                           is_picked_up);
-  return move.is_managed() ? Result<>() : noted;
+  if (const std::optional<std::string> why_none = vm.why_no_fence()) {
+    if (why_none->empty()) return kUnlessFenced;
+    // A manager has to be able to start its VM after a host's loss, unless that risks a disk.
+    return move.is_managed() && *why_none == kNoDiskToFence ? kIfItRuns : kUnlessDenied;
+  }
+  // A VMM that has gone, or has only just attached again, has told nothing.
+  const std::optional<vmm::Departure> left = host.departures.find(vm.name()).value_or(std::nullopt);
+  if (left && left->move == to_string(move.id)) return left->refuses;
+  // If it had no fence, no mark names this move, and a boot without a manager finds that out.
+  return is_picked_up && !move.is_managed() ? kUnlessFenced : kUnlessDenied;
+}
+
+// A VM with a manager can do without a record that silence would overrule.
+inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, bool is_picked_up) {
+  const vmm::Departure departure{.move = to_string(move.id),
+                                 .peer = std::string(move.peer.view()),
+                                 .address = join_host_port(move.address.view(), move.urgent_port),
+                                 .bytes = Layout(vm.memory().shapes()).bytes(),
+                                 .refuses = judge_departure(host, move, vm, is_picked_up),
+                                 .ticket = vm.ticket()};
+  Result<> noted = host.departures.note(vm.name(), departure, is_picked_up);
+  return move.is_managed() && !departure.needs_denial() ? Result<>() : noted;
 }
 
 // For a migration that is not under way. Its notice would refuse boots while no agent runs.
