@@ -1,9 +1,7 @@
 #include "agent/boots.h"
 
 #include <algorithm>
-#include <map>
 
-#include "agent/host/processes.h"
 #include "agent/whereabouts.h"
 #include "vmm/move_notice.h"
 
@@ -12,22 +10,6 @@ namespace {
 
 using vmm::Departure;
 
-// A VMM holds its lock before it starts the VM. The library of 17adea34 may take that ahead of its
-// first call, but like today's it starts this thread only afterwards.
-bool may_have_begun(const std::filesystem::path& socket, const VmmSession& vmm) {
-  if (!vmm::may_be_present(socket, vmm.presence_id())) return false;
-  const Result<std::vector<std::string>> threads = thread_names_of(vmm.pid());
-  return !threads || threads->empty() || std::ranges::count(*threads, vmm::kPresenceThread) > 0;
-}
-
-bool has_brought_it(const v1::Migration& past) {
-  return past.role() == v1::ROLE_DESTINATION && past.outcome() == v1::OUTCOME_COMPLETED;
-}
-
-bool may_have_taken_it(const v1::Migration& past) {
-  return past.role() == v1::ROLE_SOURCE && !past.managed() && !to_move(past).has_stayed();
-}
-
 bool refuses_boot(whereabouts::Finding::Kind finding, const Departure& left) {
   using enum whereabouts::Finding::Kind;
   return finding == kRuns || (finding == kUnknown && left.needs_denial());
@@ -35,36 +17,11 @@ bool refuses_boot(whereabouts::Finding::Kind finding, const Departure& left) {
 
 }  // namespace
 
-// An agent of 17adea34 notes a departure only at its end, and removes no record. So each VM's
-// latest move in the history has the last word, if the record is older.
-Boots::Boots(Host& host, Roster& roster) : host_(host), roster_(roster) {
-  std::map<std::string, v1::Migration> latest;
-  for (const v1::Migration& past : host.history->all()) {
-    if (has_brought_it(past) || may_have_taken_it(past)) latest[past.vm()] = past;
-  }
-  for (const auto& [vm, last] : latest) {
-    const bool is_open = !has_ended(last) && !last.ask_at().empty();
-    if (const std::optional<Departure> left = host.departures.find(vm).value_or(std::nullopt)) {
-      const std::optional<v1::Migration> its = host.history->find(left->move);
-      const bool is_older = its ? began_before(*its, last)
-                                : left->is_of_last_release() && (is_open || has_brought_it(last));
-      // A lead has nothing to learn from an arrival, and may since have been turned to its source.
-      if (is_older && has_brought_it(last) && !left->is_lead())
-        std::ignore = host.departures.note_arrival(vm, last.id(), last.peer());
-      if (is_older && !has_brought_it(last)) host.departures.forget_move(vm, left->move);
-    }
-    if (!is_open) continue;
-    // This is the link that it would have made. It gives way if the move is picked up.
-    host.departures.note_lead(vm, {.peer = last.peer(),
-                                   .address = last.ask_at(),
-                                   .bytes = last.memory_bytes(),
-                                   .refuses = Departure::Refuses::kIfItRuns});
-  }
-}
-
 Result<> Boots::admit(const Vm& vm) {
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
-  const vmm::Boot boot{socket, vm->name(), vm->presence_id(), may_have_begun(socket, *vm)};
+  // A VMM takes its lock after its first call, and before it starts the VM.
+  const bool may_have_begun = vmm::may_be_present(socket, vm->presence_id());
+  const vmm::Boot boot{socket, vm->name(), vm->presence_id(), may_have_begun};
   const std::optional<Departure> seen = PF_TRY(look(boot, vm->pid()));
   // The VM may have come and gone while another host was asked.
   PF_TRY(host_.vms.admit(vm, v1::Vm::STATE_RUNNING, [&] {

@@ -9,8 +9,7 @@ namespace pageferry {
 // Any thread may use it.
 class Boots {
  public:
-  // It brings the records of departures up to date with the history.
-  Boots(Host& host, Roster& roster);
+  Boots(Host& host, Roster& roster) : host_(host), roster_(roster) {}
 
   // `vm` has been authenticated. It may wait for another host, for a few seconds.
   Result<> admit(const Vm& vm);

@@ -65,7 +65,6 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts) {
   return {};
 }
 
-// An agent of 17adea34 would give a kept copy up for a boot that is refused afterwards.
 Result<> look_before_calling(const Boot& boot) {
   for (Instant deadline = now() + kEndingTime;; std::this_thread::sleep_for(2ms)) {
     Result<> may_boot = check_own_boot(boot, /*was_admitted=*/true);

@@ -26,7 +26,6 @@ Result<Message> ask_agent(const Boot& boot) {
   return fail("no answer");
 }
 
-// An agent of 17adea34 says that it does not know the question, and decides later.
 Result<> check_verdict(const Result<Message>& answer) {
   const auto* verdict = answer ? std::get_if<BootVerdict>(&*answer) : nullptr;
   if (verdict == nullptr || !verdict->refusal) return {};

@@ -28,8 +28,6 @@ Result<std::optional<std::string>> read_text(const fs::path& file) {
     size = fd ? ::read(fd.get(), text.data(), text.size()) : -1;
     // One that was cut short must not pass for a link of 17adea34.
     if (size >= 0) return text.substr(0, size) + '\n';
-  } else if (size < 0 && errno == EACCES) {
-    return std::nullopt;  // An agent of 17adea34 keeps the folder to itself.
   }
   if (size >= 0) return text.substr(0, size);
   if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;

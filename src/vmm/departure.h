@@ -24,7 +24,7 @@ struct Departure {
   std::string move;
   std::string peer;
   std::string address;  // With the port. It is empty if there is nobody to ask.
-  uint64_t bytes = 0;   // For an agent of 17adea34, which compares the VM's size.
+  uint64_t bytes = 0;   // Unused, but every release expects the field.
   Refuses refuses = Refuses::kAlways;
   Ticket ticket;  // As its VMM presented it, if it has a manager. Such a record is never firm.
 
@@ -33,8 +33,6 @@ struct Departure {
   }
   bool is_firm() const { return refuses == Refuses::kAlways; }
   bool needs_denial() const { return refuses >= Refuses::kUnlessDenied; }
-  // Unless the VM has come back since, such a link may tell of its latest move.
-  bool is_of_last_release() const { return refuses == Refuses::kIfItRuns && move.empty(); }
   bool is_lead() const { return refuses == Refuses::kIfItRuns && !move.empty(); }
   bool operator==(const Departure&) const = default;
 
