@@ -95,8 +95,8 @@ struct Marks {
   Resumption resumption = Resumption::kOpen;
   uint8_t peer_has_owned = 0;      // The source has heard so.
   uint8_t was_told_to_switch = 0;  // By an operator.
-  uint8_t retired_1 = 0;           // The released agent reads the retired ones, so they stay zero.
-  Epoch epoch;  // As in the Record. The released agent distrusts the marks of another epoch.
+  uint8_t retired_1 = 0;           // Old ledgers may hold anything in the retired ones.
+  Epoch retired_3;
   uint8_t is_unsure = 0;          // The source has given its copy up, but the VM may have arrived.
   uint8_t is_superseded = 0;      // The VM has been started afresh at the source.
   uint8_t source_keeps_vm = 0;    // If this attempt fails, as the destination has heard.

@@ -43,9 +43,6 @@ class SourceHandover {
   // The same while the VMM lives, which is asked before a refusal makes that resume the VM.
   void watch_for_later_run(std::function<bool()> look) { has_run_here_ = std::move(look); }
 
-  // The ledger's epoch has just been raised for this agent.
-  void handle_new_epoch();
-
   Stage stage() const { return ledger_.stage(); }
   // An attempt that is never chosen must be free to time out, so none hears of the pause sooner.
   Stage stage_to_tell() const { return is_between_attempts() ? Stage::kPreparing : stage(); }

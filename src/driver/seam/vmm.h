@@ -29,7 +29,7 @@ class Vmm {
   virtual void resume(Done done) = 0;
   virtual void end(pageferry_ending ending) = 0;
   // What it has said of its latest pause, load or resume, which is before it answers that command.
-  // An older library says nothing.
+  // A VMM without the library may say nothing.
   virtual CallbackTimes callback_times() const = 0;
 
   // Tells the host that the migration no longer claims the VM, and whether that runs here.
