@@ -57,3 +57,30 @@ Five tests had used the old programs as a tool:
 | A VM goes through hosts of the release | A library without a fence | Each of its VMMs has to have one |
 
 Two tests of a QEMU whose adapter tells nothing of its vCPUs were deleted, since no supported adapter is like that.
+
+## b1b81e6d became the release
+It speaks the same wire 9 and VMM protocol 3, so nothing refuses 17adea34's programs. They are only no longer tested.
+
+Until now only histories and intents were kept as files, and the other formats were tested against the release's own programs. That ends when those are no longer built. So `tests/stored` now also has what each release's programs wrote of the rest:
+
+| | 7d03e6b5 | 17adea34 | b1b81e6d |
+| --- | --- | --- | --- |
+| The history and the intent | yes | yes | yes |
+| The ledgers of both ends, in the pause | yes | yes | yes |
+| The mark, on an image and in the directory | | with odd numbers | with serials |
+| Where a VM went | | a link of one line | a link and a file |
+| libvirt's attempts, and what `adopt` writes | | yes | yes |
+
+Some tests had used the old programs as a tool again:
+
+| test | what it needed | now |
+| --- | --- | --- |
+| Those that boot past the guard while no agent answers | A library that ignored the notice, and left a note | The notice and the departure are hidden from today's library for that moment. At the source the boot gets the note that libvirt's hook leaves |
+| A boot beside a stopped guest that writes | An adapter that ignored the reservation | The boot runs on a copy of the image, whose mark is copied back |
+| A replaced base | A destination that refused only at the load | It has to refuse before anything is sent |
+
+Four expected failures became plain tests. A fifth, of a boot at a destination whose VMM has died, became a test that both libraries refuse that boot.
+
+**What looked old, and stays.** `fleet/released.cc`, the claim's `ties_ids_to_vmms` and a ledger's lack of room for traits are about stored data. A destination still passes over the line on a replaced image, which b1b81e6d's adapter sends. `Marks::epoch` went, since only 7d03e6b5's agent read it.
+
+**A wrong start.** The test of a stored ledger first asserted that the move was still open. The recorded pause is old, so the agent rightly gives it up, and 9 of 150 runs at the source saw that. It now asserts that the VM is resumed.
