@@ -64,11 +64,15 @@ Result<MarkFile> MarkFile::open() const {
   }
   if (is_there && !S_ISREG(about.st_mode))
     return fail(Error::Kind::kNotFound, "{} is not a plain file", path());
-  const int flags = O_CLOEXEC | O_NONBLOCK | (kind() == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
-  Fd file(::open(path().c_str(), flags | (kind() == Kind::kBackingImage ? O_RDONLY : O_RDWR)));
+  // It waits for a file server to give up its lease, which the kernel breaks after 45 s.
+  auto open_as = [this](int access, mode_t mode = 0) {
+    const int flags = access | O_CLOEXEC | (kind() == Kind::kOwnFile ? O_NOFOLLOW | O_DSYNC : 0);
+    return Fd(static_cast<int>(TEMP_FAILURE_RETRY(::open(path().c_str(), flags, mode))));
+  };
+  Fd file = open_as(kind() == Kind::kBackingImage ? O_RDONLY : O_RDWR);
   if (!file && errno == ENOENT && kind() == Kind::kOwnFile) {
     constexpr mode_t kMode = 0660;  // Whatever the umask, for the VMMs of other users.
-    file = Fd(::open(path().c_str(), flags | O_RDWR | O_CREAT, kMode));
+    file = open_as(O_RDWR | O_CREAT, kMode);
     if (!file) {
       Error why = fail_at("making").error();
       if (why.kind == Error::Kind::kInvalid)
@@ -77,8 +81,7 @@ Result<MarkFile> MarkFile::open() const {
     }
     ::fchmod(file.get(), kMode);
   }
-  if (!file && kind_of_storage_error(errno) != Error::Kind::kFailed)
-    file = Fd(::open(path().c_str(), flags | O_RDONLY));
+  if (!file && kind_of_storage_error(errno) != Error::Kind::kFailed) file = open_as(O_RDONLY);
   if (!file) return fail_at("opening");
   MarkFile opened(kind(), path());
   opened.file_ = std::move(file);
