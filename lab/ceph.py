@@ -13,8 +13,7 @@ from rig import Rig, RigError
 from rig.process import PATIENCE_S, Process
 
 POOL = "vms"
-# The users that VMs get, and their rights on the OSD.
-USERS = {"vm": f"profile rbd pool={POOL}", "reader": f"profile rbd-read-only pool={POOL}"}
+USER = "vm"  # It has the rights that Ceph documents for OpenStack.
 
 _CONF = """[global]
 fsid = {fsid}
@@ -91,7 +90,7 @@ class Ceph:
             "mon.": {"mon": "allow *"},
             "osd.0": {"mon": "allow profile osd", "osd": "allow *"},
             "client.admin": {"mon": "allow *", "osd": "allow *"},
-            **{f"client.{user}": {"mon": "profile rbd", "osd": on} for user, on in USERS.items()},
+            f"client.{USER}": {"mon": "profile rbd", "osd": f"profile rbd pool={POOL}"},
         }
         with open(self.folder / "keyring", "w") as keyring:
             for name, caps in rights.items():
@@ -124,9 +123,9 @@ class Ceph:
     def create_image(self, name: str, *options: str, size: str = "4M") -> None:
         self.run("rbd", "create", "--size", size, *options, f"{POOL}/{name}")
 
-    def drive(self, image: str, *options: str, user: str = "vm") -> list[str]:
+    def drive(self, image: str, *options: str) -> list[str]:
         """QEMU's options for a raw virtio disk on that image. `options` are those of -drive."""
-        file = f"rbd:{POOL}/{image}:id={user}:conf={self.conf}"
+        file = f"rbd:{POOL}/{image}:id={USER}:conf={self.conf}"
         return ["-drive", ",".join([f"file={file}", "format=raw", "if=virtio", *options])]
 
     def disk_xml(self, image: str) -> str:

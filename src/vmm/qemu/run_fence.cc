@@ -11,6 +11,8 @@
 #include "vmm/qemu/jobs.h"
 #include "vmm/qemu/monitor.h"
 #include "vmm/qemu/open_hook.h"
+#include "vmm/qemu/rbd/hook.h"
+#include "vmm/qemu/rbd/paths.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -48,7 +50,8 @@ bool is_written_as_it_opens(const Json& inserted) {
 }  // namespace
 
 RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
-    : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory()), gate_(gate) {
+    : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory(), open_rbd_store),
+      gate_(gate) {
   gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
   gate.commands().on_plug([this] {
     MemoryPatience patience;
@@ -87,6 +90,9 @@ Result<> RunFence::take_for_opening_disks() {
   is_of_a_boot_ = true;
   installed = this;
   call_before_opening([](const char* path) { installed->handle_open(path); });
+  call_after_opening_rbd([](const std::string& path) {
+    if (may_have_rbd_mark(path, installed->vm())) installed->take_or_exit(path.c_str());
+  });
   return catching([this] { return take_to_open(); });
 }
 
@@ -95,6 +101,10 @@ void RunFence::handle_open(const char* path) {
   if (::getxattr(path, fence::MarkFile::kAttribute, nullptr, 0) < 0 &&
       (errno == ENODATA || errno == ENOTSUP || errno == ENOENT))
     return;
+  take_or_exit(path);
+}
+
+void RunFence::take_or_exit(const char* path) {
   if (Result<> taken = catching([&] { return take_to_open(path); }); !taken) {
     say(taken.error().message);
     ::_exit(kExitRefused);  // There is no VM yet.
@@ -103,6 +113,7 @@ void RunFence::handle_open(const char* path) {
 
 void RunFence::handle_machine_built() {
   call_before_opening(nullptr);
+  call_after_opening_rbd(nullptr);
   streams_.install();
   installed = this;
   ask_before_writes(
@@ -283,7 +294,7 @@ void RunFence::renew_or_stop() {
     reserve_if(/*is_writing=*/false);
   }
   // One that has been unplugged must not stay open, nor stop the guest.
-  if (suspects_later_run() || holds_lock_on(Kind::kImage)) {
+  if (suspects_later_run() || holds_lock_on(Kind::kImage) || has_closed_rbd_image()) {
     find_disks();
     handle_plug();
   }
@@ -330,7 +341,8 @@ Result<RunFence::Files> RunFence::list_disks() {
     for (const Json& drive : drives) {
       if (!is_disk_to_mark(drive)) continue;
       const Json* image = &drive["inserted"].at("image");
-      const auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
+      auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
+      std::ranges::transform(names, names.begin(), path_for_fence);
       files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
       files.written.push_back(names.front());
       files.backing.insert(files.backing.end(), names.begin() + 1, names.end());

@@ -39,6 +39,7 @@ class RunFence final : public fence::Fence {
  private:
   // QEMU calls these with its big lock.
   void handle_open(const char* path);
+  void take_or_exit(const char* path);
   void handle_machine_built();
   void handle_shutdown();
   Result<> check_tables();

@@ -1,0 +1,87 @@
+#include "vmm/qemu/rbd/hook.h"
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "base/synchronized.h"
+#include "vmm/qemu/rbd/image.h"
+#include "vmm/qemu/safety.h"
+
+namespace pageferry::qemu {
+namespace {
+
+struct OpenImage {
+  void* handle;
+  std::shared_ptr<RbdImage> image;
+};
+using OpenImages = std::vector<OpenImage>;
+
+// The oldest first. Threads may use it while QEMU exits.
+Synchronized<OpenImages>& open_images() {
+  static auto* const images = new Synchronized<OpenImages>;
+  return *images;
+}
+
+std::atomic<void (*)(const std::string&)> after_opening = nullptr;
+std::atomic<bool> has_closed = false;
+
+// An image has no path if the library is too old to tell it.
+Result<std::shared_ptr<fence::RbdHeader>> find_image(const std::string& path) {
+  return open_images().with([&](OpenImages& all) -> Result<std::shared_ptr<fence::RbdHeader>> {
+    for (const auto& [_, image] : all) {
+      if (image->path() != path && !image->path().empty()) continue;
+      PF_TRY(image->check());
+      return image;
+    }
+    return fail(Error::Kind::kNotFound, "{} is a snapshot, or QEMU has closed it", path);
+  });
+}
+
+}  // namespace
+
+std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
+                                                 const std::string& path, uint32_t vm) {
+  if (!path.starts_with("rbd:")) return nullptr;
+  return std::make_unique<fence::RbdMark>(kind, path, vm, [path] { return find_image(path); });
+}
+
+void call_after_opening_rbd(void (*call)(const std::string& path)) { after_opening = call; }
+
+bool may_have_rbd_mark(const std::string& path, uint32_t vm) {
+  const Result<std::shared_ptr<fence::RbdHeader>> image = find_image(path);
+  return image && (*image)->get(fence::RbdMark::key_of(vm)) != "";
+}
+
+bool has_closed_rbd_image() { return has_closed.exchange(false); }
+
+extern "C" [[gnu::visibility("default")]] int rbd_open(void* pool, const char* name, void** handle,
+                                                       const char* snapshot) {
+  static auto* const next = reinterpret_cast<decltype(&rbd_open)>(find_in_librbd("rbd_open"));
+  const int status = next != nullptr ? next(pool, name, handle, snapshot) : -ENOSYS;
+  if (status < 0 || (snapshot != nullptr && *snapshot != '\0')) return status;
+  MemoryPatience patience;
+  auto image = std::make_shared<RbdImage>(pool, *handle);
+  open_images().with([&](OpenImages& all) { all.emplace_back(*handle, image); });
+  if (auto* call = after_opening.load(); call != nullptr && image->check()) call(image->path());
+  return status;
+}
+
+extern "C" [[gnu::visibility("default")]] int rbd_close(void* handle) {
+  static auto* const next = reinterpret_cast<decltype(&rbd_close)>(find_in_librbd("rbd_close"));
+  {
+    MemoryPatience patience;
+    std::shared_ptr<RbdImage> image;
+    open_images().with([&](OpenImages& all) {
+      const auto found = std::ranges::find(all, handle, &OpenImage::handle);
+      if (found == all.end()) return;
+      image = std::move(found->image);
+      all.erase(found);
+    });
+    if (image) image->close();
+    has_closed = true;
+  }
+  return next != nullptr ? next(handle) : -ENOSYS;
+}
+
+}  // namespace pageferry::qemu

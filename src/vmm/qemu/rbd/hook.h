@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "vmm/fence/mark_store.h"
+
+// QEMU gives nobody its handle of an RBD image. So the adapter stands in for librbd's rbd_open()
+// and rbd_close(), passes each call on, and keeps a list of the open images.
+namespace pageferry::qemu {
+
+// The store of a VM's mark in the image at that path, as rbd_path() gives it. It is null if
+// the path is of another kind.
+std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
+                                                 const std::string& path, uint32_t vm);
+
+// From now on, `call` comes after QEMU has opened an image, and before it reads or writes that.
+// Null ends that.
+void call_after_opening_rbd(void (*call)(const std::string& path));
+
+// Whether that image has the VM's mark, or may have it. It waits for Ceph.
+bool may_have_rbd_mark(const std::string& path, uint32_t vm);
+
+// Whether QEMU has closed an image since the last call.
+bool has_closed_rbd_image();
+
+}  // namespace pageferry::qemu
