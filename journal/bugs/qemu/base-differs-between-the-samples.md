@@ -29,7 +29,7 @@ Each QEMU begins as it starts.
 A later tester's touches came while the samples were read, and their event was used up before their time had been seen. It is now remembered for the whole move.
 And the reading of a touched base began only after its samples. On a slow disk the description went without either, and the move failed at its pause. Readings now begin first.
 
-**Limits.** The kernel reports `touch -m` as a write, though Nova's touch as none. A base that is written in mid-move gets a second to be read again, and the move fails after that. inotify does not report a store through a mapping, or by Linux's own AIO, so such a write passes if the file is also touched in the same move. A read-only disk that is not shareable, and that somebody keeps writing, holds its move in the first phase until that is cancelled. An agent of the last release does not wait, so there the move can still fail.
+**Limits.** The kernel reports `touch -m` as a write, and [a file that was open for writing counts as written](silent-write-passed-for-a-touch.md). Such a base is read again at once. A pause that comes before the end of that waits a second, and then the move fails. A read-only disk that is not shareable, and that somebody keeps writing, holds its move in the first phase until that is cancelled. An agent of the last release does not wait, so there the move can still fail.
 
 **Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the six after it and the last three of [that file](../../../tests/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
 The two expected failures were replaced, since their move now waits and does not fail. The test of a copied base under libvirt had been opening the very same file: libvirt leaves the chain out of the XML in which it replaced the name.

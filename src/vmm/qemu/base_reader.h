@@ -19,10 +19,12 @@ using FileVersion = std::tuple<uint64_t, uint64_t, uint64_t, int64_t>;
 FileVersion version_of(const struct stat& file);
 
 // Hashes all the data of each read-only image on this host's own storage, once, on a thread of its
-// own. Another host can only have a copy of such a file. Any thread may use it.
+// own. Another host can only have a copy of such a file. Any thread may use it, and it must never
+// be destroyed.
 class BaseReader {
  public:
-  // Unless that version has been begun, or is on a network. It reads gently until await().
+  // Unless that version has been begun, or is on a network. It reads gently until await(), and
+  // stops once QEMU has closed the file.
   void begin(const block_layer::Image& image, const FileVersion& version);
   // For a hash that has been had otherwise.
   void note(const std::string& name, const FileVersion& version, uint64_t digest);
@@ -34,12 +36,13 @@ class BaseReader {
   std::string hurry();
 
   // From now on the kernel tells what is done to that file, if it will. A user may watch with only
-  // 128 processes, so this lasts no longer than a move.
+  // 128 processes, so this lasts no longer than a move. Meanwhile a file that may have been written
+  // is read again at once.
   void watch(const block_layer::Image& image);
   void stop_watching();
-  // Lets a hash stand for `version` if the file has only been touched, as Nova often does, and
-  // forgets it if the file has been written.
-  void follow(const std::string& name, const FileVersion& version);
+  // Lets a hash stand for `version` if the file has only been touched and nobody has had it open
+  // for writing. It forgets the hash if the file may have been written.
+  void follow(const block_layer::Image& image, const FileVersion& version);
 
  private:
   struct Reading {
@@ -49,6 +52,7 @@ class BaseReader {
     std::atomic<bool> is_awaited = false;
     // Nobody waits for a second try, since a bad sector would fail each one.
     std::atomic<bool> follows_a_failure = false;
+    std::atomic<int> descriptor = -1;
 
     bool is_under_way() const { return !has_ended && !follows_a_failure; }
     void tell(ImageTraits& image) const;
@@ -58,10 +62,12 @@ class BaseReader {
     int id = -1;
     FileVersion version;  // Since when it has been watched, or was last followed.
     uint32_t events = 0;
+    ImageKind kind;
   };
 
   struct Watches {
-    Fd queue;
+    std::shared_ptr<Fd> queue;
+    Instant reread_until;
     std::map<std::string, Watch> by_name;
 
     void read_events();
@@ -69,6 +75,10 @@ class BaseReader {
 
   std::shared_ptr<Reading> find(const std::string& name);
   std::shared_ptr<Reading> replace(const std::string& name, const FileVersion& version);
+  // Whether a descriptor that is no reading's is open on the same file. `guess` is the last such.
+  bool is_open_in_qemu(const Fd& file, int& guess);
+  // Returns false once that queue is no longer in use.
+  bool reread_written(const std::shared_ptr<Fd>& queue);
 
   Synchronized<std::map<std::string, std::shared_ptr<Reading>>> readings_;
   Synchronized<Watches> watches_;

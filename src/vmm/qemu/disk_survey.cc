@@ -90,7 +90,7 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
     }
     traits.digest = digests.of_file;
     if (is_base(traits)) {
-      bases_.follow(traits.name, digests.version);
+      bases_.follow(image, digests.version);
       if (sampling >= needed) bases_.begin(image, digests.version);
       bases_.tell(traits, digests.version);
     }
@@ -115,7 +115,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
       const std::optional<FileVersion> version = version_of_base(image);
       if (!version || sampling == Sampling::kNone) continue;
       bases_.watch(image);
-      bases_.follow(image.traits.name, *version);
+      bases_.follow(image, *version);
       bases_.begin(image, *version);
     }
   }

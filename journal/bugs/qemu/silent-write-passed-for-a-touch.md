@@ -1,0 +1,21 @@
+# A base that was written by AIO or a mapping passed for touched
+
+**Fixed.** Cost: a base that somebody opens for writing during a move is read again, even if it was only touched. The move fails, and the VM stays, if its pause comes more than a second before the end of that reading.
+
+**How it showed.** All data of the destination's own base was overwritten in precopy with `qemu-io -i native`, and the file got a `chmod`. The move completed, and the guest read the other data.
+
+**Cause.** inotify has no event for a write by Linux's AIO or through a mapping. A new time with only `IN_ATTRIB` was taken for a touch, and the old hash was kept.
+
+| option | why not |
+| --- | --- |
+| Keep the hash if the samples agree | It misses a write between the samples |
+| Keep it if the file's three times are as a touch leaves them | A write that is followed by a touch leaves the same |
+| Read again after every touch | `utime` alone would fail the moves on large bases |
+
+**Fix.** Every writer needs a descriptor. `IN_CLOSE_WRITE` now counts as a write, and a hash outlives a touch only if the kernel also grants a read lease, which proves that nobody has the file open or mapped for writing. A QEMU that does not own the file gets no lease, and reads it again. This also covers QEMU's own commit into a base.
+
+`touch` opens the file for writing. So that this does not fail a move at its pause, a thread waits for the events and begins the reading at once. It does so for an hour after the last description, since nothing ends the watch of a dry run.
+
+**Still unseen.** A store through a mapping into a page that is already dirty changes no time. It passes while its writer keeps the mapping.
+
+**Tests.** `tests/test_changed_bases.py`.
