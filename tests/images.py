@@ -1,5 +1,6 @@
 """Disk images for a Counting guest, and moves that depend on them."""
 
+import json
 import subprocess
 
 from rig import RigError, wait_until
@@ -23,6 +24,28 @@ def unfenced_drive(file):
     child = "driver=file", f"filename={file}", "locking=off"
     quorum = ",file.children.0.".join(["file.driver=quorum,file.vote-threshold=1", *child])
     return "-drive", f"format=qcow2,if=virtio,{quorum}"
+
+
+def long_chain(rig, is_writable=True):
+    """QEMU's options for the nodes level0 to level24, as libvirt gives them. Each header names its
+    base by a relative path."""
+    (folder := rig.directory / ("images" * 25)).mkdir()
+    options, below = [], None
+    for name in (f"level{level}" for level in range(25)):
+        base = ["-b", below, "-Fqcow2"] if below else []
+        subprocess.run(
+            ["qemu-img", "create", "-qfqcow2", *base, name, "64M"], cwd=folder, check=True
+        )
+        node = {
+            "driver": "qcow2",
+            "node-name": name,
+            "read-only": name != "level24" or not is_writable,
+            "file": {"driver": "file", "filename": str(folder / name)},
+            "backing": below,
+        }
+        options += ["-blockdev", json.dumps(node)]
+        below = name
+    return options
 
 
 def write(vm, offset=0):

@@ -1,11 +1,10 @@
 """QEMU names an image on a long chain by the options of that chain, and cuts the name off."""
 
 import contextlib
-import json
-import subprocess
 
 import pytest
 from counting import Counting
+from images import long_chain
 from relay import Relay
 from rig import RigError, wait_until
 from wire import Stage
@@ -13,29 +12,8 @@ from wire import Stage
 pytestmark = pytest.mark.heavy
 
 
-def long_chain(rig, snapshots=24):
-    """Each header names its base by a relative path, and the nodes are as libvirt gives them."""
-    (folder := rig.directory / ("images" * 25)).mkdir()
-    options, below = [], None
-    for name in (f"level{level}" for level in range(snapshots + 1)):
-        base = ["-b", below, "-Fqcow2"] if below else []
-        subprocess.run(
-            ["qemu-img", "create", "-qfqcow2", *base, name, "64M"], cwd=folder, check=True
-        )
-        node = {
-            "driver": "qcow2",
-            "node-name": name,
-            "read-only": name != f"level{snapshots}",
-            "file": {"driver": "file", "filename": str(folder / name)},
-            "backing": below,
-        }
-        options += ["-blockdev", json.dumps(node)]
-        below = name
-    return *options, "-device", f"virtio-blk-pci,drive={below}"
-
-
 def test_a_copy_on_a_long_chain_is_stale_after_a_boot_on_a_third_host(rig, a, b, qemu):
-    options = long_chain(rig)
+    options = *long_chain(rig), "-device", "virtio-blk-pci,drive=level24"
     leaving = Counting(rig, a, qemu, *options)
     (disk,) = leaving.monitor.execute("query-block")
     assert len(disk["inserted"]["image"]["filename"]) == 4095

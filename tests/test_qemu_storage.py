@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from counting import Counting
+from images import long_chain
 from rig import RigError, wait_until
 from rig.process import Process
 from rig.units import MiB
@@ -162,9 +163,11 @@ def test_it_survives_a_read_error_within_qemus_activation(rig, a, b, on_storage,
 
 
 SECRET = "secret,id=key,data=sesame"
+ENCRYPTED = "encrypt.format=luks,encrypt.iter-time=10,encrypt.key-secret=key"
 KINDS = {
     "with a bitmap": "",
-    "encrypted": "encrypt.format=luks,encrypt.iter-time=10,encrypt.key-secret=key",
+    "encrypted": ENCRYPTED,
+    "encrypted, on a long chain": ENCRYPTED,
     "with a data file": "data_file={}/data",
     "on an I/O thread": "",
     "a base": "",
@@ -178,13 +181,14 @@ def test_any_qcow2_waits_until_its_tables_can_be_read_again(rig, a, b, qemu, kin
     create = ["qemu-img", "create", "-qf", "qcow2", "--object", SECRET, "-o", features, file, "2G"]
     subprocess.run(create, check=True)
     top = kind == "a base" and image(rig)
+    chain = long_chain(rig, is_writable=False) if "chain" in kind else []
 
     def start(host, path, incoming):
         server = "driver=nbd", "server.type=unix", f"server.path={path.socket}"
         base = ",backing.file.".join(["backing.driver=qcow2", *server])
         disk = f"{top},{base}" if top else path.url
-        disk += ",encrypt.key-secret=key" * (kind == "encrypted")
-        options = drive(disk)
+        disk += ",encrypt.key-secret=key" * ("encrypted" in kind) + ",backing=level24" * bool(chain)
+        options = chain + drive(disk)
         if kind == "on an I/O thread":
             options = (
                 f"-drive file={disk},if=none,id=disk -object iothread,id=io"

@@ -3,6 +3,8 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <span>
@@ -25,21 +27,42 @@ struct Functions {
   const char* (*driver_name)(BlockDriverState*) = link("bdrv_get_format_name");
   BdrvChild* (*primary_child)(BlockDriverState*) = link("bdrv_primary_child");
   void (*refresh_file_name)(BlockDriverState*) = link("bdrv_refresh_filename");
+  void (*backing_name)(BlockDriverState*, char* into, int size) = link("bdrv_get_backing_filename");
+  const char* (*text_in)(void* options, const char* key) = link("qdict_get_try_str");
   BlockDriverState* (*open)(const char* file, const char* node, void* options, int flags,
                             QemuError**) = link("bdrv_open");
   void (*close)(BlockDriverState*) = link("bdrv_unref");
 };
 
-// The file name of an encrypted image is a list of options. It follows closely on the driver.
-std::string secret_of(const Functions& qemu, BlockDriverState* node, Driver& driver) {
+// These fields of a node follow closely on its driver. The name of an encrypted image is its
+// options as text, which QEMU cuts off if the chain is long.
+struct Names {
+  std::array<char, PATH_MAX> name, backing_name, resolved_backing_name;
+  std::array<char, 16> backing_format;
+};
+
+// The next field is the dictionary of those options.
+void* options_after(const Names& names) {
+  const char* end = names.backing_format.data() + names.backing_format.size();
+  const size_t padding = -reinterpret_cast<uintptr_t>(end) % alignof(void*);
+  return *reinterpret_cast<void* const*>(end + padding);
+}
+
+Result<std::string> secret_of(const Functions& qemu, BlockDriverState* node, Driver& driver) {
   driver.functions = qemu.find_driver("qcow2");
   qemu.refresh_file_name(node);  // This needs a driver, but not its state.
   driver.functions = nullptr;
   std::string_view start(reinterpret_cast<const char*>(&driver), 64);
   size_t at = start.find(kOptions);
   if (at == std::string_view::npos) return {};
-  Json options = Json::parse(&start[at] + kOptions.size(), nullptr, /*allow_exceptions=*/false);
-  return options.is_object() ? options.value(kSecret, "") : "";
+  const auto& names = *reinterpret_cast<const Names*>(&start[at]);
+  std::array<char, PATH_MAX> backing_name{};
+  qemu.backing_name(node, backing_name.data(), backing_name.size());
+  if (std::string_view(backing_name.data()) != names.backing_name.data() ||
+      options_after(names) == nullptr)
+    return fail("this QEMU's nodes have an unknown layout");
+  const char* secret = qemu.text_in(options_after(names), kSecret);
+  return secret != nullptr ? secret : "";
 }
 
 BdrvChild* data_child(BdrvChild* file) {
@@ -67,7 +90,7 @@ Result<> revive_qcow2(BlockDriverState* node, BdrvChild* file) {
                   {"cache-clean-interval", "0"}};
   BdrvChild* data = data_child(file);
   if (data != file) options["data-file"] = qemu.node_name(data->node);
-  if (std::string secret = secret_of(qemu, node, driver_in(node)); !secret.empty())
+  if (std::string secret = PF_TRY(secret_of(qemu, node, driver_in(node))); !secret.empty())
     options[kSecret] = secret;
   std::string name = fmt::format("{}{}", kOptions, options.dump());
   std::unique_ptr<BlockDriverState, decltype(Functions::close)> twin(
