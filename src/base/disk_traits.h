@@ -34,7 +34,7 @@ struct DiskTraits {
   std::string text() const;
 
   uint64_t bytes = 0;
-  bool is_raw = false;              // So it is as large as its storage happens to be.
+  bool is_raw = false;              // Or LUKS. It is as large as its storage happens to be.
   bool is_copied = false;           // To the destination, along with the move.
   bool is_at_rest = false;          // The VMM has written all that it will.
   std::vector<ImageTraits> images;  // The top one first. There is at least that.

@@ -84,6 +84,7 @@ struct Functions {
   int (*use_bitmaps)(BlockDriverState*, QemuError**) = link("qcow2_reopen_bitmaps_rw");
   bool (*migrates_bitmaps)() = link("migrate_dirty_bitmaps");
 
+  bool (*has_big_lock)() = link("bql_locked", "qemu_mutex_iothread_locked");
   const void* run_states = link("RunState_lookup");
   int (*number_of)(const void* names, const char* name, int otherwise,
                    QemuError**) = link("qapi_enum_parse");
@@ -219,6 +220,11 @@ bool is_mirrored(BlockBackend* backend) {
   return false;
 }
 
+// No header of these has the disk's size.
+bool is_as_large_as_its_storage(BlockDriverState* node) {
+  return driver_of(node) == "raw" || driver_of(node) == "luks" || storage_of(node) == node;
+}
+
 Result<Image> image_of(BlockDriverState* node) {
   std::array<char, PATH_MAX> backing_name{};
   qemu().backing_name(node, backing_name.data(), backing_name.size());
@@ -341,8 +347,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     // QEMU numbers devices without an id by their places in its command line.
     if (device.starts_with("/machine/peripheral-anon/")) device = drive.images[0].traits.name;
     if (drive.address.empty()) drive.address = device;
-    drive.traits.is_raw =
-        driver_of(chain[0]->node) == "raw" || storage_of(chain[0]->node) == chain[0]->node;
+    drive.traits.is_raw = is_as_large_as_its_storage(chain[0]->node);
     drive.traits.is_copied =
         awaits_vm() ? has_another_writer(chain[0]->node) : is_mirrored(backend);
     drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
@@ -373,6 +378,18 @@ bool has_persistent_bitmaps(const std::string& node_name) {
 }
 
 void drain() { qemu().drain_all(); }
+
+// QEMU passes the very name that the node holds, which follows closely on the node's driver.
+int descriptor_being_reopened(const char* path) {
+  constexpr uintptr_t kMostBytesBeforeName = 128;
+  static const bool has_exports = check_exports().has_value();
+  if (!has_exports || !qemu().has_big_lock()) return -1;
+  for (auto* node = qemu().next_node(nullptr); node != nullptr; node = qemu().next_node(node)) {
+    const auto offset = reinterpret_cast<uintptr_t>(path) - reinterpret_cast<uintptr_t>(node);
+    if (offset < kMostBytesBeforeName) return storage_of(node) == node ? descriptor_of(node) : -1;
+  }
+  return -1;
+}
 
 bool awaits_vm() {
   return qemu().is_in_state(qemu().number_of(qemu().run_states, "inmigrate", -1, nullptr));

@@ -50,6 +50,10 @@ bool has_persistent_bitmaps(const std::string& node_name);
 // Waits for all requests that are under way.
 void drain();
 
+// For the argument of a call of open(). If QEMU is opening a node's file again by its name, this is
+// the descriptor that the node has now, and otherwise -1. Any thread may call it.
+int descriptor_being_reopened(const char* path);
+
 // Whether QEMU has opened the disks for a VM that has yet to come.
 bool awaits_vm();
 // Whether it has let go of any, or has yet to take one.

@@ -2,14 +2,36 @@
 
 #include <dlfcn.h>
 #include <linux/fcntl.h>  // The C library's header may define open64() itself.
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <array>
 #include <cstdarg>
+#include <cstdio>
 #include <utility>
+
+#include "vmm/qemu/block_layer.h"
 
 namespace pageferry::qemu {
 namespace {
 
 thread_local void (*before_opening)(const char* path) = nullptr;
+
+// It asks no file server, since this may be in the pause.
+bool is_same_file(int one, int other) {
+  auto look = [](int file, struct statx& about) {
+    return ::statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &about) ==
+           0;
+  };
+  struct statx first{}, second{};
+  if (!look(one, first) || !look(other, second)) return false;
+  if (!S_ISREG(first.stx_mode)) {
+    return first.stx_rdev_major == second.stx_rdev_major &&
+           first.stx_rdev_minor == second.stx_rdev_minor;
+  }
+  return first.stx_ino == second.stx_ino && first.stx_dev_major == second.stx_dev_major &&
+         first.stx_dev_minor == second.stx_dev_minor;
+}
 
 }  // namespace
 
@@ -28,7 +50,13 @@ extern "C" [[gnu::visibility("default")]] int open64(const char* path, int flags
     call(path);
     before_opening = call;
   }
-  return next(path, flags, mode);
+  const int present = block_layer::descriptor_being_reopened(path);
+  const int opened = next(path, flags, mode);
+  if (present < 0 || (opened >= 0 && is_same_file(present, opened))) return opened;
+  if (opened >= 0) ::close(opened);
+  std::array<char, 32> own_path{};
+  std::ignore = std::snprintf(own_path.data(), own_path.size(), "/proc/self/fd/%d", present);
+  return next(own_path.data(), flags, mode);
 }
 
 }  // namespace pageferry::qemu
