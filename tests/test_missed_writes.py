@@ -2,8 +2,12 @@
 
 import http.client
 import json
+import mmap
+import os
 
 import pytest
+from counting import Counting
+from qemu.versions import QEMU
 from rig import wait_until
 from rig.units import MiB
 from staging import Staged
@@ -66,3 +70,27 @@ def test_an_agent_that_took_over_in_postcopy_calls_the_audit_unknown(rig, a, b):
         move.assert_moves()
         assert a.wait(move.id).audit == "unknown"
         assert "unknown, since it could not be finished" in a.cli("status", move.id).stdout
+
+
+@pytest.mark.heavy
+def test_qemus_log_is_not_believed_while_another_process_can_write_the_memory(rig, a, b):
+    leaving, arriving = Counting(rig, a, QEMU), Counting(rig, b, QEMU, incoming=True)
+    with mmap.mmap(leaving.memory.fileno(), 0) as memory:
+        memory[QUIET] = 1
+        move = a.migrate("db1", b, precopy_passes=1000 * ENDLESS).id
+        wait_until(lambda: arriving.read(QUIET, 1) == b"\1", "the first copy")
+        make_passes(a, move)
+        memory[QUIET] = 2
+        a.switch_over(move)
+        ended = a.wait(move)
+    assert (ended.outcome, ended.tracking, ended.audit) == ("completed", "comparing", "clean")
+    assert arriving.read(QUIET, 1) == b"\2"
+    assert f"process {os.getpid()} has mapped guest memory" in leaving.log.read_text()
+
+
+@pytest.mark.heavy
+def test_qemus_log_is_kept_beside_a_process_that_only_reads_the_memory(rig, a, b):
+    leaving, _ = Counting(rig, a, QEMU), Counting(rig, b, QEMU, incoming=True)
+    with mmap.mmap(leaving.memory.fileno(), 0, prot=mmap.PROT_READ):
+        ended = a.wait(a.migrate("db1", b, precopy_passes=3).id)
+    assert (ended.outcome, ended.tracking, ended.audit) == ("completed", "log", "clean")

@@ -4,17 +4,15 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <memory>
-#include <sstream>
 
 #include "base/vm_spec.h"
 #include "os/descriptor.h"
+#include "vmm/qemu/mappings.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -95,25 +93,17 @@ Result<Start> start_of(Monitor& monitor, std::span<const Part> parts, const Back
 
 // QEMU keeps a backend's file open. This locks it, unless `pageferry run` has opened and locked it.
 Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    uint64_t start = 0, end = 0, offset = 0, inode = 0;
-    unsigned major = 0, minor = 0;
-    char mark = 0;
-    std::string access;
-    std::istringstream(line) >> std::hex >> start >> mark >> end >> access >> offset >> major >>
-        mark >> minor >> std::dec >> inode;
-    if (start != address) continue;
+  for (const MapsEntry& mapping : mappings_of("/proc/self")) {
+    if (mapping.start != address) continue;
     bool is_open = false;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       int fd = std::stoi(entry.path().filename());
       struct stat file{};
-      if (::fstat(fd, &file) != 0 || file.st_ino != inode || file.st_dev != makedev(major, minor)) {
-        continue;
-      }
+      if (::fstat(fd, &file) != 0 || FileId{file.st_dev, file.st_ino} != mapping.file) continue;
       is_open = true;
       if (::flock(fd, LOCK_EX | LOCK_NB) == 0) {
-        return pageferry_region{reinterpret_cast<void*>(address), backend.bytes, fd, offset};
+        return pageferry_region{reinterpret_cast<void*>(address), backend.bytes, fd,
+                                mapping.offset};
       }
     }
     if (is_open) {
