@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/synchronized.h"
+#include "vmm/qemu/errand.h"
 #include "vmm/qemu/machine.h"
 #include "vmm/qemu/run_fence.h"
 #include "vmm/qemu/safety.h"
@@ -40,6 +41,7 @@ struct Adapter {
   std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
   std::future<int> restoring;
   std::string description;
+  Errand search_for_obstacles;
   std::string why_no_fence;
   std::string log_failure;  // Why the dirty log's latest call in this move failed, if it did.
 };

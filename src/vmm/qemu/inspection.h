@@ -39,6 +39,9 @@ Result<Version> version_of(Monitor& monitor);
 // Refuses a machine on whose disks a job is working.
 Result<> check_no_jobs(Monitor& monitor, bool managed);
 
+// Refuses a machine of which QEMU says that it cannot be migrated.
+Result<> check_no_blockers(Monitor& monitor);
+
 // Refuses a machine at whose save QEMU may abort. It may run, and its user may mend it.
 Result<> check_can_be_saved(Monitor& monitor);
 

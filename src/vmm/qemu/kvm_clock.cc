@@ -72,7 +72,8 @@ struct SavedField {
 // What QEMU's KVMClockState has from that field on.
 struct Clock {
   uint64_t nanoseconds;
-  bool is_from_a_stop;  // The VM has run in this QEMU, and has stopped since.
+  bool is_from_a_stop;   // The VM has run in this QEMU, and has stopped since.
+  bool is_from_a_pause;  // That stop was a `stop`, so a save does not read the clock again.
 };
 
 bool is_in_a_program(const void* address) {
@@ -93,6 +94,25 @@ const SavedField* find_clock_field(const void* const* description) {
       return field;
   }
   return nullptr;
+}
+
+// It is null if the VM runs, or has no kvmclock. This needs the big lock.
+Result<Clock*> find_stopped_clock() {
+  Linker link;
+  bool (*is_running)() = link("runstate_is_running");
+  char* (*find)(const char* path, const char* type, bool* ambiguous) =
+      link("object_resolve_path_type");
+  const void* const* (*describe)(void* device) = link("qdev_get_vmsd");
+  PF_TRY(link.check());
+
+  char* device = is_running() ? nullptr : find("", "kvmclock", nullptr);
+  if (device == nullptr) return nullptr;
+  const SavedField* field = find_clock_field(describe(device));
+  if (field == nullptr) {
+    return fail(Error::Kind::kRefused,
+                "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
+  }
+  return reinterpret_cast<Clock*>(device + field->offset());
 }
 
 }  // namespace
@@ -122,27 +142,22 @@ Result<> keep_loaded_clock(const Exports& qemu) {
   Linker link;
   const bool* uses_kvm = link("kvm_allowed");
   if (uses_kvm == nullptr || !*uses_kvm) return {};
-  bool (*is_running)() = link("runstate_is_running");
-  char* (*find)(const char* path, const char* type, bool* ambiguous) =
-      link("object_resolve_path_type");
-  const void* const* (*describe)(void* device) = link("qdev_get_vmsd");
   void** kvm = link("kvm_state");
   int (*vm_ioctl)(void* kvm, unsigned long request, ...) = link("kvm_vm_ioctl");
   PF_TRY(link.check());
 
   BigLock lock(qemu);
-  char* device = is_running() ? nullptr : find("", "kvmclock", nullptr);
-  if (device == nullptr) return {};
-  const SavedField* field = find_clock_field(describe(device));
-  if (field == nullptr) {
-    return fail(Error::Kind::kRefused,
-                "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
-  }
-  const auto* clock = reinterpret_cast<const Clock*>(device + field->offset());
-  if (clock->is_from_a_stop) return {};
+  const Clock* clock = PF_TRY(find_stopped_clock());
+  if (clock == nullptr || clock->is_from_a_stop) return {};
   kvm_clock_data data{.clock = clock->nanoseconds};
   if (vm_ioctl(*kvm, KVM_SET_CLOCK, &data) == 0) return {};
   return fail_errno("giving KVM the guest's clock");
+}
+
+void let_clock_run_until_saved(const Exports& qemu) {
+  BigLock lock(qemu);
+  Clock* clock = find_stopped_clock().value_or(nullptr);
+  if (clock != nullptr && clock->is_from_a_stop) clock->is_from_a_pause = false;
 }
 
 }  // namespace pageferry::qemu

@@ -16,4 +16,9 @@ std::set<uint64_t> kvm_clock_addresses(const Exports& qemu);
 // big lock.
 Result<> keep_loaded_clock(const Exports& qemu);
 
+// Call it after stopping a running VM for a save. QEMU then saves the clock as it is at the save,
+// as in its own migration, and not as it was before the disks were flushed. It takes QEMU's big
+// lock, and does nothing to a clock whose layout is unknown.
+void let_clock_run_until_saved(const Exports& qemu);
+
 }  // namespace pageferry::qemu

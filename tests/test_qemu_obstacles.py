@@ -1,0 +1,26 @@
+"""What keeps QEMU from saving a VM safely is named by a dry run, and before any memory is sent."""
+
+import pytest
+from counting import Counting
+from qemu.versions import QEMU
+
+pytestmark = pytest.mark.heavy
+
+NVME = "-blockdev null-co,node-name=d -device nvme,drive=d,serial=1"
+BMC = "-chardev null,id=c -device ipmi-bmc-extern,id=bmc,chardev=c -device isa-ipmi-kcs,bmc=bmc"
+
+
+@pytest.mark.parametrize(
+    "options, why",
+    [(NVME, "QEMU cannot migrate the VM: "), (BMC, "the watchdog of an external BMC")],
+    ids=["blocker", "external-bmc"],
+)
+def test_the_vm_stays_without_being_stopped(rig, a, b, options, why):
+    leaving = Counting(rig, a, QEMU, *options.split())
+    Counting(rig, b, QEMU, incoming=True)
+    forecast = a.dry_run("db1", b)
+    assert not forecast.fits and why in forecast.obstacles[0]
+    move = a.wait(a.migrate("db1", b).id)
+    assert move.outcome == "failed" and why in move.reason
+    assert (move.transferred_bytes, move.blackout_ms) == (0, 0)
+    leaving.await_counting()
