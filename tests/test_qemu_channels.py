@@ -285,14 +285,21 @@ def test_a_smartcard_is_put_in_only_once_the_vm_has_stayed(rig, a, b, qemu, modu
 
 def test_a_vm_stays_until_a_device_that_cannot_be_held_is_unplugged(rig, a, b):
     leaving = Counting(rig, a, QEMU, "-device", "qemu-xhci")
-    leaving.monitor.execute("device_add", {"driver": "usb-host", "id": "u", "vendorid": 0xFFFF})
 
-    def move():
+    def plug_in_during_precopy():
+        a.wait("db1", lambda now: now.passes >= 1)
+        leaving.monitor.execute("device_add", {"driver": "usb-host", "id": "u", "vendorid": 0xFFFF})
+
+    def move(meanwhile=lambda: None):
         wait_until(lambda: not b.vms(), "an earlier QEMU to go")
         Counting(rig, b, QEMU, "-device", "qemu-xhci", incoming=True)
-        return a.wait(a.migrate("db1", b).id).outcome
+        started = a.migrate("db1", b, precopy_passes=1_000_000_000)
+        meanwhile()
+        a.switch_over(started.id)
+        return a.wait(started.id).outcome
 
-    assert move() == "failed" and "may write guest memory after" in leaving.log.read_text()
+    assert move(plug_in_during_precopy) == "failed"
+    assert "may write guest memory after" in leaving.log.read_text()
     leaving.await_counting()
     leaving.monitor.execute("device_del", {"id": "u"})
     assert move() == "completed"

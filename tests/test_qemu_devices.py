@@ -110,6 +110,11 @@ def test_the_usual_devices_keep_the_log(rig, a, b, qemu, accelerator, machine): 
     assert (migration.tracking, migration.missed_blocks) == ("log", 0)
 
 
+def outcome_of_a_move(a, b):
+    """A move that is refused at its start leaves the waiting QEMU as it is."""
+    return a.wait(a.migrate("db1", b).id).outcome
+
+
 @pytest.mark.parametrize("controller", ["lsi", "pvscsi"])
 def test_a_vm_with_a_disk_on_an_lsi_or_pvscsi_controller_stays(rig, a, b, qemu, controller):
     """QEMU aborts if it saves one that is busy."""
@@ -117,14 +122,14 @@ def test_a_vm_with_a_disk_on_an_lsi_or_pvscsi_controller_stays(rig, a, b, qemu, 
     options += ["-device", "scsi-hd,drive=disk"]
     vm = Counting(rig, a, qemu, *options)
     Counting(rig, b, qemu, incoming=True)
-    assert move_vm(a, b) == "failed" and "controller is busy" in vm.log.read_text()
+    assert outcome_of_a_move(a, b) == "failed" and "controller is busy" in vm.log.read_text()
     vm.await_counting()
 
 
 def test_so_does_one_with_a_pvscsi_controller_that_has_no_disk(rig, a, b, qemu):
     vm = Counting(rig, a, qemu, "-device", "pvscsi")
     Counting(rig, b, qemu, incoming=True)
-    assert move_vm(a, b) == "failed" and "controller is busy" in vm.log.read_text()
+    assert outcome_of_a_move(a, b) == "failed" and "controller is busy" in vm.log.read_text()
 
 
 def test_so_does_such_a_domain(rig):
@@ -178,7 +183,7 @@ def test_a_request_that_fails_as_the_vm_stops_is_carried_out_or_the_vm_stays(
     vm = Counting(rig, a, qemu, *options, "-drive", drive + throttle)
     wait_until(lambda: not moves or vm.read(0x7DFE, 2) == b"\x55\xaa", "the boot sector")
     time.sleep(0.3)
-    outcome = move_vm(a, b)
+    outcome = move_vm(a, b) if moves else outcome_of_a_move(a, b)
     assert outcome == ("completed" if moves else "failed")
     if moves:
         arriving.await_counting()
