@@ -8,7 +8,7 @@
 
 namespace pageferry::qemu {
 
-// Makes a check that may hang, such as on QEMU's main loop or on another process, and that only
+// Makes a check that may hang, such as on QEMU's main loop, and that only
 // spares trouble which a later step would find too. It is for one thread at a time.
 class Errand {
  public:

@@ -13,15 +13,15 @@ struct MapsEntry {
   uint64_t bytes = 0;
   uint64_t offset = 0;
   FileId file;
-  bool writes_to_file = false;  // It is shared and writable.
+  bool is_writable = false;
 };
 
-// Those of the process that has this folder in /proc. It is empty if we may not read them.
-std::vector<MapsEntry> mappings_of(const std::filesystem::path& process);
+// The shared mappings of the process that has this folder in /proc, or none if we may not look.
+std::vector<MapsEntry> shared_mappings_of(const std::filesystem::path& process);
 
 // A store through another process's mapping leaves no mark in QEMU's dirty log. This fails if a
 // process that we may look at has such a mapping of the bytes of a file that one of `ours` maps. An
-// agent maps a running VM's memory only for reading. It waits for each process's address space.
-Result<> check_no_other_writers(const std::vector<MapsEntry>& ours);
+// agent maps a running VM's memory only for reading. A process that is stuck is passed over.
+Result<> check_no_other_writers(std::vector<MapsEntry> ours);
 
 }  // namespace pageferry::qemu

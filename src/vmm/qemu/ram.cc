@@ -93,7 +93,7 @@ Result<Start> start_of(Monitor& monitor, std::span<const Part> parts, const Back
 
 // QEMU keeps a backend's file open. This locks it, unless `pageferry run` has opened and locked it.
 Result<pageferry_region> region_at(uintptr_t address, const Backend& backend) {
-  for (const MapsEntry& mapping : mappings_of("/proc/self")) {
+  for (const MapsEntry& mapping : shared_mappings_of("/proc/self")) {
     if (mapping.start != address) continue;
     bool is_open = false;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
