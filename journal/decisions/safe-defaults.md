@@ -20,7 +20,7 @@ Such a move now fails and says why, unless it has `--tls` or the source has `/et
 ## What stays
 | default | why |
 | --- | --- |
-| Copied disks, `--tunnelled`, and a `--migrateuri` with `unix:` or `rdma:` need no permission | libvirt begins to copy disks before it says that this is a move. For the rest, the operator has named the transport, and QEMU cannot see what protects it |
+| `--tunnelled`, and a `--migrateuri` with `unix:` or `rdma:` need no permission | The operator has named the transport, and QEMU cannot see what protects it. Copied disks were in this row, in the belief that we could not see their copy begin. They [now have a key](move-keys.md) |
 | A QEMU without our adapter moves in the clear | None of our code runs in it |
 | A waiting QEMU takes QEMU's own stream from whoever reaches its port | That is how a domain comes from a host without pageferry. libvirt's TLS closes it |
 | `--incoming` needs no `--from` | Only the hosts that the operator has listed can now fill that VMM |

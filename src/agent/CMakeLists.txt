@@ -84,6 +84,7 @@ pageferry_library(agent
     door.cc
     examination.cc
     listing.cc
+    move_keys.cc
     orders.cc
     requests.cc
     roster.cc

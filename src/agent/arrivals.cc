@@ -35,6 +35,8 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helper
   // This is read before the roster, so that a migration is found in one or the other.
   const std::optional<MigrationId> beginning = beginning_.load();
   if (beginning == hello.id) return std::nullopt;
+  if (hello.purpose == wire::Purpose::kMoveKey)
+    return beginning ? std::nullopt : take_key(hello, peer);
 
   // A last word goes to the ledgers first, so that one which is being saved has it too.
   Migrations running = roster_.under_way();
@@ -140,6 +142,12 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());
   if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
   return prospect;
+}
+
+std::optional<wire::Frame> Arrivals::take_key(const wire::Hello& hello, const std::string& peer) {
+  if (Result<> open = door_.check_open_to(peer, door_.state()); !open)
+    return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
+  return move_keys_.answer(hello);
 }
 
 Result<> Arrivals::check_room_for(std::string_view peer) {

@@ -5,6 +5,7 @@
 #include "agent/door.h"
 #include "agent/evidence/stores.h"
 #include "agent/migration/acceptor.h"
+#include "agent/move_keys.h"
 
 namespace pageferry {
 
@@ -13,13 +14,14 @@ namespace pageferry {
 class Arrivals {
  public:
   Arrivals(Host& host, Roster& roster, Door& door, Attendance& attendance, Stores& stores,
-           Debriefs& debriefs)
+           Debriefs& debriefs, MoveKeys& move_keys)
       : host_(host),
         roster_(roster),
         door_(door),
         attendance_(attendance),
         stores_(stores),
-        debriefs_(debriefs) {}
+        debriefs_(debriefs),
+        move_keys_(move_keys) {}
 
   // As Acceptor::Route.
   std::optional<wire::Frame> route(Greeted& greeted, ThreadGroup& helpers);
@@ -35,6 +37,7 @@ class Arrivals {
   void hand_to(Migration& migration, Greeted greeted);
   void begin(Greeted greeted);
   std::optional<wire::Frame> answer_dry_run(const wire::Hello& hello, const std::string& peer);
+  std::optional<wire::Frame> take_key(const wire::Hello& hello, const std::string& peer);
   Result<> check_room_for(std::string_view peer);
   Result<> check_headroom_for(MigrationId id, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
@@ -46,6 +49,7 @@ class Arrivals {
   Attendance& attendance_;
   Stores& stores_;
   Debriefs& debriefs_;
+  MoveKeys& move_keys_;
   std::deque<Refusal> refusals_;  // The latest.
   // The migration that a helper is building. That takes time by the VM's size, and holds the door.
   Synchronized<std::optional<MigrationId>> beginning_;

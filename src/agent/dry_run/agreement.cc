@@ -9,6 +9,9 @@ namespace pageferry {
 namespace {
 
 constexpr Duration kPatience = 5s;
+// A QEMU at the destination may have yet to reach its agent, which may just have restarted.
+constexpr Duration kPatienceForQemu = 4s;
+constexpr Duration kAskAgainAfter = 100ms;
 
 Result<> check_fit(const wire::Prospect& prospect) {
   if (!prospect.obstacle.view().empty()) return fail("{}", prospect.obstacle.view());
@@ -20,16 +23,17 @@ Result<> check_fit(const wire::Prospect& prospect) {
   return {};
 }
 
-}  // namespace
+using Question = std::function<Result<Inquiry>(const Record&, const Rest&)>;
 
-Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
-                                           const std::string& address) {
+// Returns the first of the address's names under which an agent has answered, if that agrees.
+Result<std::string> agree(const Host& host, const std::string& address, Duration patience,
+                          const Question& question) {
   std::vector<std::string> names = PF_TRY(
       ask_resolver<std::vector<std::string>>(host, [address] { return names_for(address); }));
-  auto rest = [&host, deadline = now() + kPatience](Instant) -> Result<> {
+  auto rest = [&host, patience, deadline = now() + patience](Instant) -> Result<> {
     if (host.is_stopping) return fail("the agent is stopping");
     if (now() < deadline) return {};
-    return fail("no answer within {}", format_duration(kPatience));
+    return fail("no answer within {}", format_duration(patience));
   };
   std::optional<Error> first_error;
   for (const std::string& name : names) {
@@ -38,9 +42,7 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                   .address = std::string_view(address),
                   .urgent_port = host.config.link.urgent_port,
                   .bulk_port = host.config.link.bulk_port};
-    // The traits are left to the migration. After a refusal here, QEMU's own would take the VM to
-    // vCPUs that cannot run it.
-    Result<Inquiry> inquiry = inquire(host, record, vm, rest);
+    Result<Inquiry> inquiry = question(record, rest);
     if (!inquiry) {
       if (!first_error) first_error = inquiry.error();
       continue;
@@ -51,6 +53,41 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
     return name;
   }
   return fail("no agent on {} answered: {}", names.front(), first_error->message);
+}
+
+}  // namespace
+
+// The traits are left to the migration. After a refusal here, QEMU's own would take the VM to vCPUs
+// that cannot run it.
+Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
+                                           const std::string& address) {
+  return agree(host, address, kPatience, [&](const Record& record, const Rest& rest) {
+    return inquire(host, record, vm, rest);
+  });
+}
+
+Result<> give_key_to_destination(const Host& host, const std::string& vm,
+                                 const std::array<uint8_t, 16>& domain, const wire::MoveKey& key,
+                                 const std::string& address) {
+  auto offer = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
+    const wire::Hello hello{.oldest_version = wire::kVersionOfMoveKeys,
+                            .id = record.id,
+                            .vm = std::string_view(vm),
+                            .purpose = wire::Purpose::kMoveKey,
+                            .domain = domain,
+                            .move_key = key};
+    for (const Instant deadline = now() + kPatienceForQemu;;) {
+      Result<Inquiry> answer = ask(host, record, Channel::kBulk, hello, rest);
+      if (answer) return answer;
+      const Error& error = answer.error();
+      if (error.kind != Error::Kind::kRefused && error.kind != Error::Kind::kPending) return answer;
+      if (error.kind == Error::Kind::kRefused || now() >= deadline)
+        return Inquiry{.prospect = {.obstacle = std::string_view(error.message)}};
+      std::this_thread::sleep_for(kAskAgainAfter);
+    }
+  };
+  PF_TRY(agree(host, address, kPatienceForQemu + kPatience, offer));
+  return {};
 }
 
 }  // namespace pageferry

@@ -2,6 +2,7 @@
 
 #include "agent/host/host.h"
 #include "core/handover/ledger.h"
+#include "wire/frames.h"
 
 namespace pageferry {
 
@@ -10,5 +11,11 @@ namespace pageferry {
 // certificate has: that of the address, or else the address itself. Nothing is begun or reserved.
 Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                                            const std::string& address);
+
+// Sends the key of a domain's move to the agent at that address, which is trusted as for a
+// migration. It succeeds once the QEMU that waits there for the domain has taken the key.
+Result<> give_key_to_destination(const Host& host, const std::string& vm,
+                                 const std::array<uint8_t, 16>& domain, const wire::MoveKey& key,
+                                 const std::string& address);
 
 }  // namespace pageferry

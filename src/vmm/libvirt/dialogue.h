@@ -4,6 +4,7 @@
 
 #include "vmm/libvirt/arrival.h"
 #include "vmm/libvirt/departure.h"
+#include "vmm/libvirt/disk_copy.h"
 #include "vmm/libvirt/job_token.h"
 
 namespace pageferry::libvirt {
@@ -35,6 +36,7 @@ class Dialogue {
   void handle_resumed();
   void handle_review(const Review& review);
   void handle_stream();
+  void handle_key(const Result<std::string>& folder) { disk_copy_.handle_key(folder); }
   void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.
   Instant handle_time();
@@ -85,6 +87,7 @@ class Dialogue {
   std::optional<Command> command_;
 
   Preferences preferences_;
+  DiskCopy disk_copy_{domain_, preferences_, logbook_};
   JobToken token_;
   std::optional<Command> put_off_;  // Capabilities, which count if the token comes after them.
   std::optional<std::string> destination_;  // Of the descriptor that libvirt has named "migrate".

@@ -64,6 +64,13 @@ class Domain {
   virtual std::optional<std::string> keep_connection() = 0;
   // The IP address of "host:port". It is empty if there is none. This may wait for the resolver.
   virtual std::string resolve(const std::string& address) = 0;
+  // Asks the agent for the key of a move to that IP address. Without one, it awaits the key of a
+  // move to here. The answer goes to Dialogue::handle_key().
+  virtual Result<> ask_for_key(const std::optional<std::string>& destination) = 0;
+  // A destination tells its agent, and so the source, whether QEMU uses the key now.
+  virtual void confirm_key(const Result<>& taken) = 0;
+  // Stops asking, and deletes the key's folder.
+  virtual void drop_key() = 0;
   // Fails if the domain was started with something that pageferry cannot move, such as private
   // memory. Neither the guest, an agent nor the network has a say in this.
   virtual Result<> check_definition() = 0;

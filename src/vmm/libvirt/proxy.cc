@@ -12,6 +12,7 @@
 
 #include "os/descriptor.h"
 #include "vmm/libvirt/dialogue.h"
+#include "vmm/libvirt/key_folder.h"
 #include "vmm/libvirt/launch.h"
 #include "vmm/libvirt/line_socket.h"
 #include "vmm/libvirt/managed_vm.h"
@@ -57,6 +58,11 @@ class Proxy final : private Domain {
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
   std::string resolve(const std::string& address) override { return first_address_of(address); }
+  Result<> ask_for_key(const std::optional<std::string>& destination) override {
+    return key_.ask(destination);
+  }
+  void confirm_key(const Result<>& taken) override { key_.confirm(taken); }
+  void drop_key() override { key_.drop(); }
   Result<> check_definition() override { return vm_.check_definition(); }
   bool review() override { return vm_.review(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
@@ -88,6 +94,7 @@ class Proxy final : private Domain {
   Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
   Fd connection_;  // libvirt's, to the other QEMU.
+  KeyFolder key_;
   qemu::Teller teller_;
   ManagedVm vm_;
   Dialogue dialogue_;
@@ -128,7 +135,8 @@ bool Proxy::take_turn() {
                   port_ ? port_->poll_request() : pollfd{-1},
                   qemu_.poll_request(true),
                   vm_.poll_request(),
-                  {is_called_ ? -1 : listener_.get(), POLLIN}};
+                  {is_called_ ? -1 : listener_.get(), POLLIN},
+                  key_.poll_request()};
   wait_for(fds, is_called_ && is_ready && !libvirt_ ? now() : deadline);
   if (fds[4].revents != 0) {
     is_called_ = true;
@@ -139,6 +147,8 @@ bool Proxy::take_turn() {
     port_.reset();
     dialogue_.handle_stream();
   }
+  if (auto folder = fds[5].revents != 0 ? key_.advance() : std::nullopt)
+    dialogue_.handle_key(*folder);
   return true;
 }
 

@@ -78,6 +78,7 @@ class TestDomain : private Domain {
   // Libvirt gets "ID ok", "ID failed", or the status of a migration's event. QEMU gets commands.
   Lines to_libvirt;
   Lines to_qemu;
+  Lines key_calls;  // The destination that was asked for, or "await", "ready", "error", "drop".
   std::vector<uint64_t> passes;  // That libvirt was told of.
   int questions_for_blockers = 0;
   vmm::Facts facts;
@@ -127,6 +128,14 @@ class TestDomain : private Domain {
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
   std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
+  Result<> ask_for_key(const std::optional<std::string>& destination) override {
+    key_calls.push_back(destination.value_or("await"));
+    return agent;
+  }
+  void confirm_key(const Result<>& taken) override {
+    key_calls.emplace_back(taken ? "ready" : "error");
+  }
+  void drop_key() override { key_calls.emplace_back("drop"); }
   Result<> check_definition() override { return definition; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
   bool may_send_unsupported_in_the_clear() override { return true; }

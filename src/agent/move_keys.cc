@@ -1,0 +1,148 @@
+#include "agent/move_keys.h"
+
+#include <fmt/ranges.h>
+
+#include "agent/dry_run/agreement.h"
+#include "daemon/log.h"
+#include "daemon/printable.h"
+#include "os/impatience.h"
+#include "os/random.h"
+
+namespace pageferry {
+namespace {
+
+using vmm::KeyMessage;
+using enum KeyMessage::Kind;
+
+constexpr Duration kPatienceForMessage = 5s;
+// A flood of calls then costs little.
+constexpr Duration kRestBetweenCalls = 2ms;
+// A QEMU may call again before the thread of its last call has ended.
+constexpr size_t kMostCallsOfOne = 2;
+
+KeyMessage message_with(const wire::MoveKey& key) {
+  return {kKey, fmt::format("{:02x}", fmt::join(key, ""))};
+}
+
+}  // namespace
+
+MoveKeys::MoveKeys(const Host& host) : host_(host) {
+  const Config::Local& local = host.config.local;
+  Result<UnixListener> listener =
+      UnixListener::open(vmm::key_socket_beside(local.vmm_socket), SOCK_SEQPACKET, local.vmm_users);
+  if (!listener) {
+    log::warn("cannot give QEMUs keys", {{"error", listener.error().message}});
+    return;
+  }
+  acceptor_ = std::jthread([this, opened = *std::move(listener)] { accept_qemus(opened); });
+}
+
+// Only a domain's QEMU gets a thread.
+void MoveKeys::accept_qemus(const UnixListener& listener) {
+  for (;; std::this_thread::sleep_for(kRestBetweenCalls)) {
+    pollfd events[] = {{stop_.fd(), POLLIN}, {listener.fd(), POLLIN}};
+    wait_for(events);
+    if (events[0].revents != 0) return;
+    Fd socket = listener.accept().value_or(Fd());
+    if (!socket) continue;
+    const pid_t process = caller_of(socket.get()).value_or(ucred{}).pid;
+    auto qemus = domains_.vms_by_qemu().value_or(std::map<pid_t, Domains::Name>());
+    if (!qemus.contains(process) || callers_.load().count(process) >= kMostCallsOfOne) {
+      close_promptly(std::move(socket));
+      continue;
+    }
+    callers_.with([&](auto& all) { all.insert(process); });
+    threads_.spawn([this, process, vm = qemus[process].vm, call = std::move(socket)]() mutable {
+      if (Result<> served = serve(call, vm, process); !served) {
+        log::warn("no key for a move", {{"vm", vm}, {"error", served.error().message}});
+        std::ignore = send(call, KeyMessage{kError, served.error().message});
+      }
+      close_promptly(std::move(call));
+      callers_.with([&](auto& all) { all.erase(all.find(process)); });
+    });
+  }
+}
+
+Result<> MoveKeys::serve(const Fd& socket, const std::string& vm, pid_t process) {
+  const KeyMessage request = PF_TRY(await_message(socket));
+  PF_TRY(validate_vm_name(vm));
+  const std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vm, process));
+  if (!qemu || qemu->pid != process) return fail("process {} is not the QEMU of {}", process, vm);
+  const Uuid domain = PF_TRY(domains_.uuid_of(*qemu));
+  if (request.kind == kAwait) return serve_destination(socket, domain);
+  if (request.kind != kAsk) return fail("QEMU's first message asks for no key");
+
+  const auto key = draw_random<wire::MoveKey>();
+  PF_TRY(give_key_to_destination(host_, vm, domain, key, printable(request.text)));
+  return send(socket, message_with(key));
+}
+
+// It lasts until a key has come or QEMU hangs up. A source without pageferry brings none.
+Result<> MoveKeys::serve_destination(const Fd& socket, const Uuid& domain) {
+  const EventFd bell = PF_TRY(EventFd::open());
+  // Calls `use(Waiter&)`, unless a later call for that domain has taken this one's place.
+  auto with_own = [&](auto use) {
+    waiters_.with([&](std::map<Uuid, Waiter>& all) {
+      auto own = all.find(domain);
+      if (own != all.end() && own->second.bell == &bell) use(all, own->second);
+    });
+  };
+  waiters_.with([&](auto& all) { all[domain] = {.bell = &bell}; });
+  pollfd events[] = {{stop_.fd(), POLLIN}, {socket.get(), POLLRDHUP}, {bell.fd(), POLLIN}};
+  while (std::ranges::all_of(events, [](const pollfd& one) { return one.revents == 0; }))
+    wait_for(events);
+  bell.clear();
+
+  std::optional<wire::MoveKey> key;
+  with_own([&](auto&, const Waiter& own) { key = own.key; });
+  if (key) {
+    const Result<> taken = pass_on(socket, *key);
+    with_own([&](auto&, Waiter& own) { own.taken = taken; });
+    bell.wait(now() + kPatienceForMessage, {stop_.fd(), POLLIN});
+  }
+  with_own([&](auto& all, const Waiter&) { all.erase(domain); });
+  return {};
+}
+
+Result<> MoveKeys::pass_on(const Fd& socket, const wire::MoveKey& key) {
+  PF_TRY(send(socket, message_with(key)));
+  const KeyMessage reply = PF_TRY(await_message(socket));
+  if (reply.kind != kReady) return fail("its QEMU cannot use a key: {}", printable(reply.text));
+  return {};
+}
+
+Result<KeyMessage> MoveKeys::await_message(const Fd& socket) {
+  for (const Instant deadline = now() + kPatienceForMessage; now() < deadline;) {
+    pollfd events[] = {{stop_.fd(), POLLIN}, {socket.get(), POLLIN}};
+    wait_for(events, deadline);
+    if (events[0].revents != 0) return fail("the agent is stopping");
+    const Impatience impatience;  // QEMU may have passed descriptors, which the kernel closes here.
+    if (std::optional<KeyMessage> message = PF_TRY(vmm::receive_key_message(socket)))
+      return *message;
+  }
+  return fail("QEMU has said nothing for {}", format_duration(kPatienceForMessage));
+}
+
+std::optional<wire::Frame> MoveKeys::answer(const wire::Hello& hello) {
+  auto reject = [](bool for_good, std::string_view why) { return wire::Reject{for_good, why}; };
+  return waiters_.with([&](std::map<Uuid, Waiter>& all) -> std::optional<wire::Frame> {
+    auto found = all.find(hello.domain);
+    if (found == all.end()) {
+      return reject(false,
+                    "no QEMU there awaits a key for the domain; that host has to be adopted, and "
+                    "its pageferry-libvirt up to date");
+    }
+    Waiter& waiter = found->second;
+    if (!waiter.key) {
+      waiter.key = hello.move_key;
+      waiter.bell->ring();
+    }
+    if (waiter.key != hello.move_key) return reject(true, "the domain's QEMU has another key");
+    if (!waiter.taken) return std::nullopt;
+    waiter.bell->ring();
+    if (!*waiter.taken) return reject(true, waiter.taken->error().message);
+    return wire::Prospect{};
+  });
+}
+
+}  // namespace pageferry
