@@ -7,7 +7,7 @@
 #include "os/fd.h"
 
 // How a domain's QEMU gets the key of a move from its host's agent, attached or not. A connection
-// serves one move. docs/vmm.md has the format. Nothing here waits.
+// serves one move. It is SOCK_SEQPACKET, and a packet is a letter and a text. Nothing here waits.
 namespace pageferry::vmm {
 
 inline std::string key_socket_beside(const std::string& vmm_socket) { return vmm_socket + ".keys"; }
