@@ -508,10 +508,7 @@ def test_nor_on_one_from_the_last_release(rig, monkeypatch, programs):
     assert_no_boot(rig, trip, a, "no agent is here")
 
 
-@pytest.mark.parametrize(
-    "route",
-    ["a", pytest.param("ba", marks=known_issue("an image that has seen any move passes"))],
-)
+@pytest.mark.parametrize("route", ["a", "ba"])
 def test_nor_on_a_former_image(rig, monkeypatch, route):
     (image := rig.directory / "disk").touch()
     monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(image))
@@ -522,7 +519,7 @@ def test_nor_on_a_former_image(rig, monkeypatch, route):
     await_no_notice(a)
     monkeypatch.setenv("PAGEFERRY_GUEST_DISK", str(old))
     a.kill()
-    assert_is_no_second_copy(rig, trip, a)
+    assert_no_boot(rig, trip, a, "no agent is here")
 
 
 @pytest.mark.parametrize("there", ["the same fence", "no fence"])

@@ -188,7 +188,6 @@ def test_a_saved_domain_can_be_restored_again_on_its_disks_of_then(rig):
         assert not refused
 
 
-@known_issue("a saved state that the mark no longer names does not say how old it is")
 def test_a_saved_domain_is_stale_after_more_moves_than_the_mark_holds(rig, a, b, monkeypatch):
     vm = Suspended(rig)
     vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
@@ -197,6 +196,19 @@ def test_a_saved_domain_is_stale_after_more_moves_than_the_mark_holds(rig, a, b,
     for _ in range(33):
         last, a, b = test_fence.moved(afresh, a, b), b, a
     test_fence.end(last)
+    with pytest.raises(VirshError, match="this copy is stale"):
+        vm.here.virsh("restore", "--running", file)
+
+
+@known_issue("a saved state that the mark no longer names does not say how old it is")
+def test_a_saved_domain_is_stale_after_more_saves_than_the_mark_holds(rig):
+    vm = Suspended(rig)
+    vm.here.virsh("save", "db1", file := vm.cloud.storage / "saved")
+    vm.here.virsh("restore", "--running", file)
+    for _ in range(31):
+        vm.here.virsh("save", "db1", later := vm.cloud.storage / "later")
+        vm.here.virsh("restore", later)
+    vm.here.virsh("destroy", "db1")
     refused = is_refused(lambda: vm.here.virsh("restore", "--running", file))
     with the_known_issue():
         assert refused

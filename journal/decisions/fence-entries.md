@@ -15,6 +15,7 @@ An entry is kept until its copy is saved. Others may then hold that state, so th
 ## Which entry a full mark drops
 Every boot now adds one. If the oldest went, a supervisor's 32 boots would push out a state that a keeper still holds (`BUG_OLDEST_ENTRY_IS_DROPPED`).
 So stale entries without a digest go first: their one holder has seen them, and can tell that they were pushed out. That is not so for 17adea34, whose entries are therefore spared.
+[Among VMs that share a disk](../bugs/ownership/crowded-mark-strands-a-vm.md), each gives up its own surplus before the quietest gives way.
 
 ## Numbers
 Each place draws its own. With one number for all, a clone that had been booted and was then plugged into its original would have called that stale.
@@ -22,7 +23,7 @@ A number is even, and has a serial in its upper half. One bit says that [the VMM
 
 ## Entries that are no copy
 The format is frozen, but every digest of a state is odd, and 17adea34 only compares digests and makes entries stale. So even ones say other things:
-[the disks as waiting boots have read them](../bugs/ownership/waiting-boot-has-old-tables.md), [a lock that is lent](../bugs/ownership/failed-resume-lets-a-boot-in.md), and [what lay below at a save](../bugs/ownership/boot-below-a-snapshot.md). A full mark drops them first once they are stale, but for [the time of the latest save](../bugs/ownership/mark-forgets-a-state.md).
+[the disks as waiting boots have read them](../bugs/ownership/waiting-boot-has-old-tables.md), [a lock that is lent](../bugs/ownership/failed-resume-lets-a-boot-in.md), and [what lay below at a save](../bugs/ownership/boot-below-a-snapshot.md). A full mark drops them first once they are stale, but for [the time of the latest save](../bugs/ownership/mark-forgets-a-state.md), and [the time at which a VMM entered the mark](../bugs/ownership/unfenced-vm-is-recorded-as-fenced.md).
 
 ## Gaps that were weighed and left
 | gap | the cure, and why not |

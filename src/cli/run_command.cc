@@ -16,8 +16,8 @@ namespace {
 
 // The adapter has the last word, but only once QEMU has opened the images.
 bool has_fence_missed_last_run(const vmm::Boot& boot, std::span<const std::string> command) {
-  const uint64_t move = vmm::Departure::move_of(boot.socket, boot.vm);
-  if (move == 0) return false;
+  const fence::Move move = vmm::Departure::move_of(boot.socket, boot.vm);
+  if (move.id == 0) return false;
   std::vector<std::string> images = qemu::files_named_in(command);
   std::erase_if(images, [](const std::string& path) {
     return ::getxattr(path.c_str(), fence::MarkFile::kAttribute, nullptr, 0) < 0;

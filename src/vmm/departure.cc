@@ -37,9 +37,11 @@ Result<std::optional<std::string>> read_text(const fs::path& file) {
 }  // namespace
 
 std::string Departure::text() const {
-  return fmt::format("{} {} {}\n{} {}{}", bytes, address.empty() ? "-" : address, peer,
-                     kWords.at(std::to_underlying(refuses)), move,
-                     ticket == Ticket{} ? "" : fmt::format(" {}", ticket.value));
+  std::string text = fmt::format("{} {} {}\n{} {}", bytes, address.empty() ? "-" : address, peer,
+                                 kWords.at(std::to_underlying(refuses)), move);
+  if (ticket != Ticket{} || began_unix_ms != 0) text += fmt::format(" {}", ticket.value);
+  if (began_unix_ms != 0) text += fmt::format(" {}", began_unix_ms);
+  return text;
 }
 
 Departure Departure::parse(const std::string& text) {
@@ -51,7 +53,7 @@ Departure Departure::parse(const std::string& text) {
   if (departure.address == "-") departure.address.clear();
   // 17adea34 writes only the first line, and leaves it when the VM comes back.
   if (words.eof()) departure.refuses = Refuses::kIfItRuns;
-  words >> refuses >> departure.move >> departure.ticket.value;
+  words >> refuses >> departure.move >> departure.ticket.value >> departure.began_unix_ms;
   if (const auto* word = std::ranges::find(kWords, refuses); word != kWords.end())
     departure.refuses = static_cast<Refuses>(word - kWords.begin());
   return departure;
@@ -63,11 +65,12 @@ Result<std::optional<Departure>> Departure::read(const fs::path& folder, const s
   return PF_TRY(read_text(folder / vm)).transform(parse);
 }
 
-uint64_t Departure::move_of(const fs::path& socket, const std::string& vm) {
-  uint64_t id = 0;
-  if (const std::optional<Departure> left = read(folder_beside(socket), vm).value_or(std::nullopt))
-    std::from_chars(left->move.data(), left->move.data() + left->move.size(), id, 16);
-  return id;
+fence::Move Departure::move_of(const fs::path& socket, const std::string& vm) {
+  const std::optional<Departure> left = read(folder_beside(socket), vm).value_or(std::nullopt);
+  if (!left) return {};
+  fence::Move move{.began_unix_ms = left->began_unix_ms};
+  std::from_chars(left->move.data(), left->move.data() + left->move.size(), move.id, 16);
+  return move;
 }
 
 }  // namespace pageferry::vmm

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "vmm/fence/own_entry.h"
 
 namespace pageferry::vmm {
 
@@ -27,6 +28,7 @@ struct Departure {
   uint64_t bytes = 0;   // Unused, but every release expects the field.
   Refuses refuses = Refuses::kAlways;
   Ticket ticket;  // As its VMM presented it, if it has a manager. Such a record is never firm.
+  uint64_t began_unix_ms = 0;  // Of the move. It is 0 in a lead, and in a record of b1b81e6d.
 
   void note_no_fence() {
     if (refuses == Refuses::kUnlessFenced) refuses = Refuses::kUnlessDenied;
@@ -44,8 +46,8 @@ struct Departure {
   // Returns nothing only if there is no such record.
   static Result<std::optional<Departure>> read(const std::filesystem::path& folder,
                                                const std::string& vm);
-  // The id of the move in the record beside that socket, or 0.
-  static uint64_t move_of(const std::filesystem::path& socket, const std::string& vm);
+  // The id and the start of the move in the record beside that socket, or zeros.
+  static fence::Move move_of(const std::filesystem::path& socket, const std::string& vm);
 };
 
 }  // namespace pageferry::vmm

@@ -16,6 +16,9 @@ At first backing images were held to this too, though they never name a state, a
 | To drop first the states that were resumed and have moved on | So does that, and a source that never heard of the ending still has such a state |
 | To send the entry's number with the machine's traits | The destination would also have to know that both read the same mark |
 
-**What is left.** A file from `virsh save` does not say when it was written, so it runs after about 30 later moves. So does a state at a destination with the last release's agent.
+**A file from `virsh save`** does not say when it was written, and so ran after about 30 later moves. Since the time covers the states of moves, a full mark now drops those first, down to the latest eight. The file's entry then outlasts any number of moves and boots.
+To give the file's own time to the rule above was weighed, and not built. The mark names no snapshot with memory, and is full after some 30 boots or moves. From then on, one move would bar the restore of every earlier snapshot. And a copy of the file has a new time.
 
-**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py). The last of [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py) is expected to fail.
+**What is left.** Such a file runs after about 20 later saves or migrations by QEMU itself, or after 30 moves by b1b81e6d's library.
+
+**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py). The last two of [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), of which the second is expected to fail.

@@ -1,6 +1,6 @@
 # A boot is left to a fence that cannot refuse it
 
-**Partly fixed.** Cost: a boot needs an operator's word while a host on the VM's way is silent, if the VM is fenced only by a directory, whose mark does not name the record's move. That is so if the source died before the pause, and after about 30 later moves.
+**Partly fixed.** Cost: one more entry in the mark for each VM, and a number in the record. A boot needs an operator's word while a host on the VM's way is silent, if the source died before the pause.
 
 Found by two independent testers of [the record of a departure](../../decisions/one-record-of-a-departure.md). The fence's directory was unmounted before a move, or the destination had none, or the source booted the VM before it had mounted it. That boot got in while either agent was down, and both copies ran.
 
@@ -16,6 +16,17 @@ Found by two independent testers of [the record of a departure](../../decisions/
 
 **A wrong guess.** That the destination had to tell the source, for which the wire has no field.
 
-**What is left.** An old mark still passes if it has a move by the last release's library. To refuse those too would have made the first failover of every VM after the upgrade need an operator's word, since a running VMM keeps its library. `pageferry run` used to ask before it had looked at the fence, and now looks first.
+**The fourth,** since that rule was wrong both ways. It refused a failover after a snapshot or a mirror, whose new image had seen no move, and after 32 moves with a directory, whose mark had forgotten the record's move. And it admitted a boot on a former image that had seen any move.
+One fact decides: has a VMM kept this mark since the VM left? The record now has the time at which its move began, and a VMM notes the time when it first enters a mark other than by a state that the mark names. That is a boot or a new image, so an ordinary move writes nothing more. A full mark has the time of the latest save already. A mark passes if it names the record's move, or has a later time. QEMU lists its disks again within 2 s of a job's end, so a mirror's image gets its mark without a `cont`.
 
-**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/test_departures.py).
+| not chosen | why |
+| --- | --- |
+| A random identity that is copied to each new image | A former image has it too |
+| The record's own move on an image or a backing image | A mirror's image has neither, and nor has a full mark |
+| A counter that the VM carries from mark to mark | It needs no clock, but the agent would have to get it from the VMM, which b1b81e6d's cannot tell |
+| The entry for the time of a save, for both | b1b81e6d refuses a state that the mark does not name if that time is later than the move's start. A new kind of entry refuses nothing there |
+
+**What is left.** An image that a mirror has left *after* the departure names the move, and so passes. To write to it as it is left would wait for storage that may be hanging, which is often why it was left.
+A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
+
+**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/test_departures.py). [test_failover_after_changes.py](../../../tests/test_failover_after_changes.py), whose last is expected to fail, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.

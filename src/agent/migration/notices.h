@@ -31,7 +31,8 @@ inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, b
                                  .address = join_host_port(move.address.view(), move.urgent_port),
                                  .bytes = Layout(vm.memory().shapes()).bytes(),
                                  .refuses = judge_departure(host, move, vm, is_picked_up),
-                                 .ticket = vm.ticket()};
+                                 .ticket = vm.ticket(),
+                                 .began_unix_ms = static_cast<uint64_t>(move.started_unix_ms)};
   Result<> noted = host.departures.note(vm.name(), departure, is_picked_up);
   return move.is_managed() && !departure.needs_denial() ? Result<>() : noted;
 }

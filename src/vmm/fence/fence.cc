@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/vm_spec.h"
 #include "os/wait.h"
 
 namespace pageferry::fence {
@@ -184,14 +185,18 @@ void Fence::probe() {
   sum_up_troubles();
 }
 
-// An unmounted directory may have an old mark below it. An image may be younger than the move.
-bool Fence::has_missed_last_run(uint64_t move) {
+// A mark that the VM has not kept since it left may be a former image's, or lie below a mount
+// point. A fresh state shows that the VM has gone on to a VMM that does not keep the mark.
+bool Fence::has_missed_last_run(const Move& departure) {
   ScopedLock lock(mutex_);
   return std::ranges::none_of(places_, [&](const Place& place) {
     const Kind kind = place.file->kind();
-    const auto to_name = kind == Kind::kOwnFile ? std::optional(move) : std::nullopt;
+    // Without the time, only this admits an image that is younger than the move.
+    const bool takes_any = departure.began_unix_ms == 0 && kind != Kind::kOwnFile;
+    const auto move = takes_any ? std::nullopt : std::optional(departure.id);
     return kind != Kind::kBackingImage && place.trouble.empty() &&
-           place.last_seen.shows_last_run(vm_, to_name);
+           place.last_seen.find_pause(vm_) == nullptr &&
+           place.last_seen.was_kept_since(vm_, move, departure.began_unix_ms);
   });
 }
 
@@ -627,7 +632,7 @@ void Fence::sum_up_troubles() {
   if (own_file_ && image_locks_ == ImageLocks::kTheVmms)
     own_file_->may_go_without(std::ranges::none_of(places_, lacks_mark));
   bool directory_works = troubled != places_.begin() && places_[0].file->kind() == Kind::kOwnFile;
-  why_none_.store(places_.empty() ? "it has no disk image, and there is no fence directory"
+  why_none_.store(places_.empty()                                 ? std::string(kNoDiskToFence)
                   : !directory_works && troubled != places_.end() ? troubled->trouble
                   : came_unnamed_ ? "its last host shares no mark with this one"
                                   : "");

@@ -63,7 +63,7 @@ class Fence {
 
   // Whether no mark showed the last run of a VM that has left this host by that move, as of the
   // latest check() or take().
-  bool has_missed_last_run(uint64_t move);
+  bool has_missed_last_run(const Move& departure);
 
   // Call it before a save, a load and a resume. It does not wait.
   void set_move(const Move& move) { move_.store(move); }

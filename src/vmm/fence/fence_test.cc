@@ -329,7 +329,7 @@ TEST_P(FenceTest, AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone) {
 TEST_P(FenceTest, ABootKnowsWhetherTheMarkHasSeenTheLastRun) {
   auto has_missed_it = [&](uint64_t move = kOneId) {
     Vmm fresh = vmm();
-    return !fresh->take() || fresh->has_missed_last_run(move);
+    return !fresh->take() || fresh->has_missed_last_run({move});
   };
   Vmm source = boot();
   source->set_move({kOneId});
@@ -359,7 +359,7 @@ TEST_P(FenceTest, AFullMarkStillShowsThatTheVmHasArrivedStopped) {
   stopped->let_go();
   Vmm fresh = vmm();
   ASSERT_TRUE(fresh->take() && fresh->handle_opening());
-  EXPECT_FALSE(fresh->has_missed_last_run(kOneId));
+  EXPECT_FALSE(fresh->has_missed_last_run({kOneId}));
 }
 
 TEST_P(FenceTest, ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader) {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 
 namespace pageferry::fence {
 namespace {
@@ -27,9 +28,15 @@ auto tells_of_below(uint32_t vm) {
 
 constexpr int kTimeShift = 4;
 
-bool tells_time(const Mark::Entry& entry) {
-  return entry.copy.digest % (1 << kTimeShift) == Copy::kTimeOfSave;
+bool tells_time_of(const Mark::Entry& entry, uint64_t kind) {
+  return entry.copy.digest % (1 << kTimeShift) == kind;
 }
+
+bool tells_time(const Mark::Entry& entry) {
+  return tells_time_of(entry, Copy::kTimeOfSave) || tells_time_of(entry, Copy::kTimeOfEntry);
+}
+
+uint64_t time_in(const Mark::Entry& entry) { return entry.copy.digest >> kTimeShift; }
 
 // In a number that has a serial.
 constexpr uint64_t kIsRandom = 2;
@@ -140,16 +147,16 @@ bool Mark::shows_run_since(uint32_t vm, const Mark& earlier) const {
 
 bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
   return std::ranges::any_of(entries_, [&](const Entry& one) {
-    return one.vm == vm && tells_time(one) && one.copy.digest >> kTimeShift > unix_ms;
+    return one.vm == vm && tells_time_of(one, Copy::kTimeOfSave) && time_in(one) > unix_ms;
   });
 }
 
-// The library of 17adea34 names no moves.
-bool Mark::shows_last_run(uint32_t vm, std::optional<uint64_t> move) const {
-  auto is_witness = [&](const Entry& one) {
-    return one.vm == vm && is_saved(one) && (!move || one.is_of(*move) || serial_of(one) == 0);
-  };
-  return find_pause(vm) == nullptr && std::ranges::any_of(entries_, is_witness);
+bool Mark::was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const {
+  return std::ranges::any_of(entries_, [&](const Entry& one) {
+    if (one.vm != vm) return false;
+    if (tells_time(one)) return unix_ms != 0 && time_in(one) > unix_ms;
+    return is_saved(one) && (!move || one.is_of(*move));
+  });
 }
 
 bool Mark::is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const {
@@ -186,14 +193,50 @@ uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) c
          (whole_lock.is_used ? kUsesWholeLock : 0) | (whole_lock.is_the_vmms ? kOwnsWholeLock : 0);
 }
 
-// The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.
-// A saved state may yet be loaded by a VMM that cannot. And no VM crowds out another.
-size_t Mark::least_needed() const {
+// Whether the entry only serves to refuse a copy that is stale.
+bool Mark::is_past(const Entry& entry) const {
+  return entry.is_stale != 0 && !tells_time(entry) &&
+         &entry != find(entry.vm, {.digest = Copy::kStopped});
+}
+
+Mark::Need Mark::need_of(const Entry& entry, uint32_t writer) const {
+  // The holder of a copy that was never saved has seen its entry, and can tell that it was dropped.
+  // A saved state may yet be loaded by a VMM that cannot.
+  if (is_past(entry) && !is_saved(entry) && serial_of(entry) != 0) return Need::kNone;
+  auto count_newer = [&](auto is_alike) {
+    return std::count_if(entries_.data(), &entry,
+                         [&](const Entry& one) { return one.vm == entry.vm && is_alike(one); });
+  };
+  // A move's state is also refused by the time of a later save. A file from `virsh save` is not.
+  auto is_past_move = [this](const Entry& one) {
+    return is_past(one) && is_saved(one) && has_id(one);
+  };
+  if (is_past_move(entry) && count_newer(is_past_move) >= kPastMovesKept) return Need::kOldMove;
+  auto is_alike = [&](const Entry& one) {
+    return !tells_time(one) && is_past(one) == is_past(entry);
+  };
+  if (!tells_time(entry) &&
+      count_newer(is_alike) >= (is_past(entry) ? kPastEntriesKept : kLiveEntriesKept))
+    return Need::kSurplus;
+  if (entry.vm != writer && tells_time_of(entry, Copy::kTimeOfEntry)) return Need::kAnothersTime;
+  return entry.vm == writer ? Need::kOfTheWriter : Need::kOfAnotherVm;
+}
+
+// The VM with the most entries gives up its surplus, so that a busy VM crowds out no other. Without
+// any surplus, the VM that has been quiet for longest gives way, since it has probably gone. That
+// VM loses its fresh entries last, and the latest first: their holders take a later entry that
+// stays for a later run.
+size_t Mark::least_needed(uint32_t writer) const {
+  if (!is_full()) return kEntries - 1;
   auto needlessness = [&](const Entry& one) {
-    const bool is_past =
-        one.is_stale != 0 && !tells_time(one) && &one != find(one.vm, {.digest = Copy::kStopped});
-    return std::tuple(one.vm == 0, is_past && !is_saved(one) && serial_of(one) != 0,
-                      std::ranges::count(entries_, one.vm, &Entry::vm), is_past, &one);
+    const Need need = need_of(one, writer);
+    const bool gives_way = need >= Need::kOfAnotherVm;
+    const ptrdiff_t age = &one - entries_.data();
+    return std::tuple(-std::to_underlying(need),
+                      gives_way ? latest(one.vm) - entries_.data()
+                                : std::ranges::count(entries_, one.vm, &Entry::vm),
+                      is_past(one), gives_way && one.is_stale != 0,
+                      gives_way && one.is_stale == 0 ? -age : age);
   };
   return std::ranges::max_element(entries_, {}, needlessness) - entries_.begin();
 }
@@ -203,7 +246,7 @@ void Mark::note(uint32_t vm, Copy copy) {
     entries_[at].copy.digest = copy.digest;
     return;
   }
-  std::shift_right(entries_.begin(), entries_.begin() + least_needed() + 1, 1);
+  std::shift_right(entries_.begin(), entries_.begin() + least_needed(vm) + 1, 1);
   entries_.front() = {.copy = copy, .vm = vm};
 }
 
@@ -228,11 +271,18 @@ void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {
 }
 
 void Mark::note_time_of_save(uint32_t vm, uint64_t unix_ms) {
-  if (!is_full()) return;
+  if (is_full()) note_time(vm, Copy::kTimeOfSave, unix_ms);
+}
+
+void Mark::note_time_of_entry(uint32_t vm, uint64_t unix_ms) {
+  note_time(vm, Copy::kTimeOfEntry, unix_ms);
+}
+
+void Mark::note_time(uint32_t vm, uint64_t kind, uint64_t unix_ms) {
   const auto* found = std::ranges::find_if(
-      entries_, [&](const Entry& one) { return one.vm == vm && tells_time(one); });
+      entries_, [&](const Entry& one) { return one.vm == vm && tells_time_of(one, kind); });
   const Copy entry{found != entries_.end() ? found->copy.number : draw_number(0, {}),
-                   unix_ms << kTimeShift | Copy::kTimeOfSave};
+                   unix_ms << kTimeShift | kind};
   note(vm, entry);
   entries_[index_of(vm, entry)].is_stale = 1;
 }

@@ -24,6 +24,8 @@ struct Copy {
   static constexpr uint64_t kStopped = 8;
   // In the lowest four bits: see Mark::note_time_of_save().
   static constexpr uint64_t kTimeOfSave = 10;
+  // In the lowest four bits: see Mark::note_time_of_entry().
+  static constexpr uint64_t kTimeOfEntry = 12;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
@@ -77,8 +79,9 @@ class Mark {
   bool shows_run_since(uint32_t vm, const Mark& earlier) const;
   // Whether note_time_of_save() has been told of a later time.
   bool shows_save_since(uint32_t vm, uint64_t unix_ms) const;
-  // Whether it has seen that move, or any if none is given, and the VM's last VMM keeps this mark.
-  bool shows_last_run(uint32_t vm, std::optional<uint64_t> move) const;
+  // Whether a VMM has kept this mark for the VM in that move, which began at that time, or later.
+  // With no move, any counts. A time of 0 is unknown.
+  bool was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
   bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
   // What is left without the entries that tell of no run or pause.
@@ -102,6 +105,8 @@ class Mark {
   void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
   // A mark that is full forgets states, so it keeps when the latest was saved.
   void note_time_of_save(uint32_t vm, uint64_t unix_ms);
+  // A VMM has begun to keep this mark for the VM at that time.
+  void note_time_of_entry(uint32_t vm, uint64_t unix_ms);
   // `number` is that of the one copy of the VM to be spared, or 0.
   void make_stale_but(uint32_t vm, uint64_t number);
 
@@ -109,9 +114,19 @@ class Mark {
 
  private:
   static constexpr size_t kEntries = 32;
+  // A VM's entries beyond the latest so many of each kind are its surplus.
+  static constexpr ptrdiff_t kPastEntriesKept = 2;
+  static constexpr ptrdiff_t kLiveEntriesKept = 8;
+  static constexpr ptrdiff_t kPastMovesKept = 8;
+
+  // A full mark drops entries in this order.
+  enum class Need : int8_t { kNone, kOldMove, kSurplus, kAnothersTime, kOfAnotherVm, kOfTheWriter };
 
   size_t index_of(uint32_t vm, Copy copy) const;
-  size_t least_needed() const;
+  void note_time(uint32_t vm, uint64_t kind, uint64_t unix_ms);
+  bool is_past(const Entry& entry) const;
+  Need need_of(const Entry& entry, uint32_t writer) const;
+  size_t least_needed(uint32_t writer) const;
   uint32_t last_serial() const;
 
   std::array<char, 8> format_ = {'P', 'F', 'F', 'E', 'N', 'C', 'E', '1'};

@@ -8,6 +8,11 @@
 #include "os/wait.h"
 
 namespace pageferry::fence {
+namespace {
+
+uint64_t unix_ms_now() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+}  // namespace
 
 bool OwnEntry::follow(const Mark& mark) {
   if (mark.find(vm_, {.number = drawn_}) != nullptr) {
@@ -54,21 +59,30 @@ void OwnEntry::note_opening(Mark& mark) {
 
 // An entry with a digest is left to whoever else has that state.
 void OwnEntry::note_pause(Mark& mark) {
-  if (!is_in(mark) || copy_.digest != 0) add(mark, 0);
+  const bool is_new_here = !is_in(mark);
+  if (is_new_here) mark.note_time_of_entry(vm_, unix_ms_now());
+  if (is_new_here || copy_.digest != 0) add(mark, 0);
 }
 
 // Only a new entry can have the move's id.
 void OwnEntry::note_save(Mark& mark, uint64_t digest) {
   add(mark, digest, move_.id);
-  mark.note_time_of_save(vm_, std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  mark.note_time_of_save(vm_, unix_ms_now());
 }
 
 void OwnEntry::note_run(Mark& mark) {
+  if (copy_.digest == Copy::kOpenedDisks || (copy_.digest != 0 && !is_in(mark)))
+    mark.note_time_of_entry(vm_, unix_ms_now());
   // Its source may keep no fence, and can still send the same state elsewhere.
   if (copy_.digest != 0)
     mark.note(vm_, {copy_.number != 0 ? copy_.number : draw_number(mark, move_.id), copy_.digest});
   make_others_stale(mark);
   copy_.digest != 0 ? add(mark, 0, move_.resuming_attempt) : note_pause(mark);
+}
+
+void OwnEntry::replace_if_dropped(Mark& mark) {
+  if (first_named_in_ && !is_in(mark) && mark.find(vm_, {.number = drawn_}) == nullptr)
+    add(mark, copy_.digest);
 }
 
 void OwnEntry::make_others_stale(Mark& mark) const {

@@ -44,6 +44,9 @@ class OwnEntry {
   void note_pause(Mark& mark);
   void note_save(Mark& mark, uint64_t digest);
   void note_run(Mark& mark);
+  // Gives the copy a new entry if the mark has dropped its last. Call it after any other change, or
+  // follow() would take this VMM's own entries for a later run.
+  void replace_if_dropped(Mark& mark);
 
  private:
   void make_others_stale(Mark& mark) const;

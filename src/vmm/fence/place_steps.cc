@@ -57,6 +57,7 @@ Result<> Fence::update(Place& place, Purpose purpose,
   const bool matters = purpose == Purpose::kPause ? place.names_copy : place.entry.has_rival(found);
   Mark mark = found;
   change(mark);
+  if (mark != found) place.entry.replace_if_dropped(mark);
   place.owes_flush |= matters && purpose == Purpose::kRun;
   if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
     Result<> written = place.file->write(mark);

@@ -74,8 +74,8 @@ Result<int> VmFence::why_none() {
   return answer_.get();
 }
 
-bool VmFence::has_missed_last_run(uint64_t move) {
-  return fence_ ? fence_->has_missed_last_run(move)
+bool VmFence::has_missed_last_run(const fence::Move& departure) {
+  return fence_ ? fence_->has_missed_last_run(departure)
                 : (options_.flags & PAGEFERRY_FENCE_MISSED_A_RUN) != 0;
 }
 

@@ -21,7 +21,7 @@ class VmFence {
   // Returns a memfd with that text, which stays open until the next call, of the same thread.
   Result<int> why_none();
 
-  bool has_missed_last_run(uint64_t move);
+  bool has_missed_last_run(const fence::Move& departure);
 
   void set_move(const pageferry_move& move);
   Result<> before_pause();

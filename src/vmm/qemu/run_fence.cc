@@ -156,6 +156,7 @@ Result<> RunFence::check_tables() {
 }
 
 Result<> RunFence::admit_write(ImageCommand command) {
+  if (link_.check() && runs_() && may_have_jobs_or_exports()) may_pivot_ = true;
   if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
   if ((!has_tables_ && !command.reaches_raw_disks) || are_images_guarded()) return {};
@@ -288,13 +289,23 @@ void RunFence::keep_renewing() {
   is_renewing_ = start_thread("pf-fence", body).has_value();
 }
 
+// A failover needs a mark on the image that a mirror has brought. A `cont` finds it for itself.
+bool RunFence::may_have_pivoted() {
+  if (!may_pivot_) return false;
+  BigLock lock(qemu_);
+  if (may_have_jobs_or_exports()) return false;
+  may_pivot_ = false;
+  return runs_();
+}
+
 void RunFence::renew_or_stop() {
   if (has_jobs_) {  // Nothing tells of their end.
     BigLock lock(qemu_);
     reserve_if(/*is_writing=*/false);
   }
   // One that has been unplugged must not stay open, nor stop the guest.
-  if (suspects_later_run() || holds_lock_on(Kind::kImage) || has_closed_rbd_image()) {
+  if (may_have_pivoted() || suspects_later_run() || holds_lock_on(Kind::kImage) ||
+      has_closed_rbd_image()) {
     find_disks();
     handle_plug();
   }

@@ -62,6 +62,7 @@ class RunFence final : public fence::Fence {
   Result<Files> list_disks();
   void use_disks(const Result<Files>& files);
   void keep_renewing();
+  bool may_have_pivoted();
   void renew_or_stop();
 
   Linker link_;
@@ -89,6 +90,7 @@ class RunFence final : public fence::Fence {
   std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
+  std::atomic<bool> may_pivot_ = false;    // A command has reached a running guest's block job.
   // As last seen.
   std::atomic<bool> has_disks_ = false, has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
 };

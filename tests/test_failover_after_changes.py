@@ -1,0 +1,64 @@
+"""A host that a fenced VM has left boots it after another host's loss, on its present image."""
+
+import os
+
+import pytest
+from counting import Counting
+from fenced import end, refusal_of_a_boot
+from images import drive, image, move
+from known import known_issue, the_known_issue
+from qemu.versions import QEMU
+from rig import wait_until
+
+pytestmark = pytest.mark.heavy
+
+
+def snapshot(vm, device, new):
+    vm.monitor.execute("blockdev-snapshot-sync", {"device": device, "snapshot-file": str(new)})
+
+
+def mirror(vm, device, new):
+    vm.monitor.execute("drive-mirror", {"device": device, "target": str(new), "sync": "full"})
+    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
+    vm.monitor.execute("block-job-complete", {"device": device})
+    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
+
+
+def changed(rig, vm, change):
+    """Returns the new image, once it has a mark."""
+    change(vm, vm.monitor.execute("query-block")[0]["device"], new := rig.directory / "new")
+    wait_until(lambda: "user.pageferry.fence" in os.listxattr(new), "the new image's mark")
+    return new
+
+
+def moved(rig, source, destination, disk):
+    vm = Counting(rig, destination, QEMU, *drive(disk), incoming=True)
+    assert move(source, destination) == "completed"
+    wait_until(lambda: not source.vms(), "the source's QEMU to exit")
+    wait_until(lambda: not list(source.directory.glob("*.moves/*")), "the notice to go")
+    vm.await_counting()
+    return vm
+
+
+@pytest.mark.parametrize("change", [snapshot, mirror])
+def test_a_failover_on_an_image_that_has_seen_no_move(rig, a, b, change):
+    Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
+    new = changed(rig, vm := moved(rig, a, b, first), change)
+    b.kill(), end(vm)
+    Counting(rig, a, QEMU, *drive(new)).await_counting()
+
+
+def test_no_boot_on_an_image_that_the_vm_had_left_before_its_departure(rig, a, b):
+    Counting(rig, b, QEMU, *drive(first := image(rig))).await_counting()
+    moved(rig, a, b, changed(rig, moved(rig, b, a, first), mirror))
+    b.kill()
+    assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
+
+
+@known_issue("nothing is written to an image that a mirror has left")
+def test_no_boot_on_an_image_that_the_vm_has_left_since_its_departure(rig, a, b):
+    Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
+    changed(rig, moved(rig, a, b, first), mirror)
+    b.kill()
+    with the_known_issue():
+        refusal_of_a_boot(rig, a, QEMU, *drive(first))
