@@ -55,6 +55,12 @@ def boot_on_an_operators_word(rig, move, host):
     return boot(rig, move, host)
 
 
+def await_the_keepers_notice(move):
+    """A source posts its notice anew just after it has begun to wait for `retry or abandon`."""
+    notice = Path(f"{move.a.vmm_socket}.moves/{move.id}")
+    wait_until(lambda: str(notice.readlink()).endswith(":0:0"), "the notice to name no VMM")
+
+
 def lose_the_destinations_notice(move):
     """Its VMM there has died. A boot then gets in, as one does that has missed the notice."""
     notice = Path(f"{move.b.vmm_socket}.moves/{move.id}")

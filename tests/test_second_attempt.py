@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from boots import boot_past_the_guard, lose_the_destinations_notice
+from boots import await_the_keepers_notice, boot_past_the_guard, lose_the_destinations_notice
 from fake_vmm import FakeVmm
 from relay import final_memory
 from rig import procfs, wait_until
@@ -180,6 +180,7 @@ def test_the_copy_is_given_up_only_on_an_operators_word(rig, a, b):
 def test_the_copy_is_given_up_when_the_vm_is_booted_afresh_at_the_source(rig, a, b, agent):
     with Staged(rig, a, b) as move:
         kill_both(move)
+        await_the_keepers_notice(move)
         if agent == "down":
             a.kill()
         boot_past_the_guard(rig, move, a)
