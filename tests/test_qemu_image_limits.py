@@ -362,10 +362,11 @@ def test_a_hosts_own_copy_of_such_a_volume_is_still_compared(rig, a, b):
     leaving, arriving = pair(rig, a, b, QEMU, reader_of(volume), reader_of(own))
     assert_stays(a, b, leaving, NO_COPY)
     os.utime(shutil.copy(volume, own), (1, 1))
+    assert_stays(a, b, leaving, NO_COPY)
+    shutil.copystat(volume, own)
     assert_moves(a, b, arriving)
 
 
-@known_issue("a shareable volume is compared only by its samples")
 def test_also_between_its_samples(rig, a, b):
     (volume := rig.directory / "volume").write_bytes(b"Z" * (16 << 20))
     with open(own := shutil.copy(volume, rig.directory / "own"), "r+b") as file:
@@ -373,8 +374,7 @@ def test_also_between_its_samples(rig, a, b):
         file.write(b"Y")
     pair(rig, a, b, QEMU, reader_of(volume), reader_of(own))
     outcome = a.wait(a.migrate("db1", b).id).outcome
-    with the_known_issue():
-        assert outcome == "failed"
+    assert outcome == "failed"
 
 
 @known_issue("the data of a qcow2 with zstd is not read")

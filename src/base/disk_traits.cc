@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <iomanip>
 #include <ranges>
 #include <sstream>
@@ -26,27 +27,35 @@ std::string chain_of(const DiskTraits& disk) {
                      fmt::join(disk.images | std::views::transform(&ImageTraits::name), " over "));
 }
 
+bool is_on_other_storage(const ImageTraits& here, const ImageTraits& there) {
+  auto kind_of = [](std::string_view storage) { return storage.substr(0, storage.find(':')); };
+  return here.storage != there.storage && kind_of(here.storage) == kind_of(there.storage);
+}
+
 // Or a copy that has kept its time, as one by `cp -p` does.
 bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0) return false;
   const bool may_change =
       here.is_writable || (here.is_shared && here.file_bytes == there.file_bytes);
-  if (may_change && here.inode == there.inode) return true;
+  if (may_change && has_same_inode(here, there)) return true;
   if (here.file_bytes != there.file_bytes || here.modified_ns != there.modified_ns) return false;
   if (here.is_writable) return !here.is_replaced;
   if (here.data_digest != 0 && there.data_digest != 0) return here.data_digest == there.data_digest;
-  return here.inode == there.inode || (here.digest != 0 && here.digest == there.digest &&
-                                       !here.is_being_read && !there.is_being_read);
+  return has_same_inode(here, there) || (here.digest != 0 && here.digest == there.digest &&
+                                         !here.is_being_read && !there.is_being_read);
 }
 
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
   if (here.inode == 0 || there.inode == 0) return true;
+  // What others write to the one file would never reach the other.
+  const bool are_local = !here.storage.empty() && !there.storage.empty();
+  if (here.is_shared && are_local && !has_same_inode(here, there)) return false;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
   if (!here.is_writable && !here.is_shared && !there.is_shared) {
     if (here.is_being_read || there.is_being_read) return false;
     if (here.data_digest != 0 && there.data_digest != 0)
       return here.data_digest == there.data_digest;
-    if (here.inode != there.inode) return false;  // Or else a cache may show another time.
+    if (!has_same_inode(here, there)) return false;  // Or else a cache may show another time.
   }
   return here.file_bytes == there.file_bytes &&
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
@@ -67,6 +76,10 @@ bool has_same_chain(const DiskTraits& source, const DiskTraits& destination) {
 
 }  // namespace
 
+bool has_same_inode(const ImageTraits& here, const ImageTraits& there) {
+  return here.inode == there.inode && !is_on_other_storage(here, there);
+}
+
 std::optional<DiskTraits> DiskTraits::parse(const std::string& text) {
   std::istringstream words(text);
   auto read = [&](auto&&... field) { (words >> ... >> field); };
@@ -84,6 +97,21 @@ std::string DiskTraits::text() const {
   disk_fields(*this, write);
   for (const ImageTraits& image : images) image_fields(image, write);
   return words.str().substr(1);
+}
+
+void DiskTraits::parse_details(const std::string& text) {
+  std::istringstream words(text);
+  DiskTraits disk = *this;
+  words >> disk.takes_another_cd;
+  for (ImageTraits& image : disk.images) words >> std::quoted(image.storage);
+  if (words) *this = std::move(disk);
+}
+
+std::string DiskTraits::details() const {
+  std::ostringstream words;
+  words << takes_another_cd;
+  for (const ImageTraits& image : images) words << ' ' << std::quoted(image.storage);
+  return words.str();
 }
 
 Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination) {
@@ -110,6 +138,12 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                   "another: {}. Put the old file back, or stream, copy or eject the disk",
                   here.name);
     }
+    if (!source.is_copied && here.inode == 0 && is_on_other_storage(here, there)) {
+      return fail(kRefused,
+                  "the destination has another volume than the VM: {} instead of {}. Give it the "
+                  "source's {}",
+                  there.storage, here.storage, here.name);
+    }
     bool may_change = here.is_writable && !source.is_at_rest;
     if (source.is_copied || may_change || may_be_copy(here, there)) continue;
     if (here.is_being_read || there.is_being_read) {
@@ -124,6 +158,16 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                 there.name, here.name);
   }
   return {};
+}
+
+bool needs_change_of_cd(const DiskTraits& source, const DiskTraits& destination) {
+  // One that has yet to be read may have the same data.
+  auto is_known = [](const DiskTraits& disk) {
+    return !disk.images[0].is_writable &&
+           std::ranges::none_of(disk.images, &ImageTraits::is_being_read);
+  };
+  return destination.takes_another_cd && is_known(source) && is_known(destination) &&
+         !check_same_disk(source, destination);
 }
 
 }  // namespace pageferry

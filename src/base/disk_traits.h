@@ -24,6 +24,8 @@ struct ImageTraits {
   uint64_t digest = 0;         // Of samples of its bytes. It is also 0 if they have not been read.
   uint64_t data_digest = 0;    // The same of all that a guest reads from a read-only one.
   bool is_being_read = false;  // For that.
+  // "KIND:VALUE" of its volume, or of its local file system. It is empty if that is unknown.
+  std::string storage;
 
   bool operator==(const ImageTraits&) const = default;
 };
@@ -32,17 +34,28 @@ struct ImageTraits {
 struct DiskTraits {
   static std::optional<DiskTraits> parse(const std::string& text);
   std::string text() const;
+  // `takes_another_cd` and each `storage`. b1b81e6d parses no further field in text(), so these
+  // have a line of their own. Details that do not fit the images are passed over.
+  void parse_details(const std::string& text);
+  std::string details() const;
 
   uint64_t bytes = 0;
   bool is_raw = false;              // Or LUKS. It is as large as its storage happens to be.
   bool is_copied = false;           // To the destination, along with the move.
   bool is_at_rest = false;          // The VMM has written all that it will.
+  bool takes_another_cd = false;    // The VMM would tell the guest that its CD has been changed.
   std::vector<ImageTraits> images;  // The top one first. There is at least that.
 
   bool operator==(const DiskTraits&) const = default;
 };
 
+// The same number on two hosts' own file systems does not count.
+bool has_same_inode(const ImageTraits& here, const ImageTraits& there);
+
 // Fails if the guest would read other data at the destination, as far as these tell.
 Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination);
+
+// Whether the guest would read other data, and the destination can tell it so.
+bool needs_change_of_cd(const DiskTraits& source, const DiskTraits& destination);
 
 }  // namespace pageferry

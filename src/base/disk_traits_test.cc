@@ -56,6 +56,53 @@ TEST_F(SameDisk, MayHaveChangedIfOthersMayWriteItButHasItsLength) {
   EXPECT_FALSE(fits());
 }
 
+TEST_F(SameDisk, KeepsItsDetailsOnALineThatTheLastReleasePassesOver) {
+  const std::string plain = source.text();
+  source.takes_another_cd = true;
+  source.images[1].storage = R"(nbd:a "b")";
+  const Traits traits{.disks = {{"00:02", source}}};
+  EXPECT_EQ(source.text(), plain);
+  EXPECT_EQ(Traits::parse(traits.text()), traits);
+  EXPECT_EQ(traits.text(traits.text().size() - 1), "");
+}
+
+TEST_F(SameDisk, IsOnNoOtherVolumeUnlessItIsCopied) {
+  source.is_at_rest = false;
+  source.images = {{.name = "/dev/sdb", .is_writable = true, .storage = "scsi:naa.1"}};
+  destination = source;
+  for (const char* storage : {"scsi:naa.1", "nvme:eui.2", ""}) {
+    destination.images[0].storage = storage;
+    EXPECT_TRUE(fits()) << storage;
+  }
+  destination.images[0].storage = "scsi:naa.2";
+  EXPECT_FALSE(fits());
+  source.is_copied = true;
+  EXPECT_TRUE(fits());
+}
+
+TEST_F(SameDisk, IsNotKnownByAnInodeOfAnotherHostsOwnFileSystem) {
+  --destination.images[0].modified_ns;
+  source.images[0].storage = "local:a";
+  EXPECT_TRUE(fits()) << "the destination may have mounted it from the source";
+  destination.images[0].storage = "local:b";
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(SameDisk, MayBeAnotherCdOnlyIfTheGuestIsToldSo) {
+  source.images = {{.name = "/cd", .inode = 1, .modified_ns = 1, .data_digest = 7}};
+  destination.images = {{.name = "/cd", .inode = 2, .modified_ns = 2, .data_digest = 8}};
+  auto can_run = [&] {
+    return check_can_run({.disks = {{"cd", source}}}, {.disks = {{"cd", destination}}}).has_value();
+  };
+  EXPECT_FALSE(can_run());
+  destination.takes_another_cd = true;
+  EXPECT_TRUE(can_run() && needs_change_of_cd(source, destination));
+  destination.images[0].data_digest = 7;
+  EXPECT_TRUE(can_run() && !needs_change_of_cd(source, destination));
+  destination.images[0].is_being_read = true;
+  EXPECT_FALSE(can_run() || needs_change_of_cd(source, destination));
+}
+
 TEST_F(SameDisk, MayBeLargerOnlyIfItIsRaw) {
   ++destination.bytes;
   EXPECT_FALSE(fits());

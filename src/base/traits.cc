@@ -21,6 +21,7 @@ constexpr std::string_view kObstacle = "=obstacle";
 constexpr std::string_view kPending = "=pending";
 constexpr std::string_view kSetting = "=cpu ";
 constexpr std::string_view kDisk = "=disk ";
+constexpr std::string_view kDiskDetails = "=details-of-disk ";
 
 // So many names fit in a reason, with the advice after them.
 constexpr size_t kMostNamed = 10;
@@ -143,6 +144,9 @@ Traits Traits::parse(std::string_view text) {
     } else if (name.starts_with(kDisk)) {
       if (std::optional disk = DiskTraits::parse(std::string(value)))
         traits.disks[std::string(name.substr(kDisk.size()))] = *disk;
+    } else if (name.starts_with(kDiskDetails)) {
+      auto disk = traits.disks.find(std::string(name.substr(kDiskDetails.size())));
+      if (disk != traits.disks.end()) disk->second.parse_details(std::string(value));
     } else if (!name.starts_with('=')) {
       traits.things[std::string(name)] = value;
     }
@@ -156,7 +160,9 @@ std::string Traits::text(size_t most) const {
     std::string line = fmt::format("{}={}", name, value);
     std::ranges::replace(line, '\n', ' ');  // A file's name may have one.
     if (!text.empty()) line.insert(0, 1, '\n');
-    if (!value.empty() && text.size() + line.size() <= most) text += line;
+    const bool fits = !value.empty() && text.size() + line.size() <= most;
+    if (fits) text += line;
+    return fits;
   };
   add(kCpu, fmt::format("{}", fmt::join(cpu, " ")));
   add(kNative, is_native ? "yes" : "");
@@ -165,7 +171,12 @@ std::string Traits::text(size_t most) const {
   add(kObstacle, obstacle);
   add(kPending, pending);
   for (const auto& [name, value] : cpu_settings) add(fmt::format("{}{}", kSetting, name), value);
-  for (const auto& [name, disk] : disks) add(fmt::format("{}{}", kDisk, name), disk.text());
+  for (const auto& [name, disk] : disks) {
+    const size_t before = text.size();
+    add(fmt::format("{}{}", kDisk, name), disk.text());
+    // A CD that went without its details would be refused for having other data.
+    if (!add(fmt::format("{}{}", kDiskDetails, name), disk.details())) text.resize(before);
+  }
   add(kHostCpu, fmt::format("{}", fmt::join(host_cpu, " ")));
   return text;
 }
@@ -184,7 +195,8 @@ Result<> check_can_run(const Traits& source, const Traits& destination) {
   PF_TRY(check_cpu_settings(source, destination));
   for (const auto& [address, disk] : source.disks) {
     auto there = destination.disks.find(address);
-    if (there != destination.disks.end()) PF_TRY(check_same_disk(disk, there->second));
+    if (there == destination.disks.end() || needs_change_of_cd(disk, there->second)) continue;
+    PF_TRY(check_same_disk(disk, there->second));
   }
   return {};
 }

@@ -73,6 +73,10 @@ struct Functions {
   int (*set_context)(BlockBackend*, void* context, QemuError**) = link("blk_set_aio_context");
   void (*permissions)(BlockBackend*, uint64_t* own, uint64_t* shared) = link("blk_get_perm");
 
+  bool (*has_tray)(BlockBackend*) = link("blk_dev_has_tray");
+  bool (*is_tray_open)(BlockBackend*) = link("blk_dev_is_tray_open");
+  void (*change_medium)(BlockBackend*, bool load, QemuError**) = link("blk_dev_change_media_cb");
+
   BdrvDirtyBitmap* (*first_bitmap)(BlockDriverState*) = link("bdrv_dirty_bitmap_first");
   BdrvDirtyBitmap* (*next_bitmap)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_next");
   const char* (*bitmap_name)(BdrvDirtyBitmap*) = link("bdrv_dirty_bitmap_name");
@@ -225,6 +229,20 @@ bool is_as_large_as_its_storage(BlockDriverState* node) {
   return driver_of(node) == "raw" || driver_of(node) == "luks" || storage_of(node) == node;
 }
 
+std::string take_text(const Exports& exports, char* text) {
+  std::unique_ptr<char, decltype(exports.g_free)> owner(text, exports.g_free);
+  return text != nullptr ? text : "";
+}
+
+// On its bus, or else its name. `top` is the file of its top image.
+std::string address_of(const Exports& exports, BlockBackend* backend, const std::string& top) {
+  std::string address = take_text(exports, exports.qdev_get_dev_path(qemu().device(backend)));
+  if (address.empty()) address = qemu().backend_name(backend);
+  if (address.empty()) address = take_text(exports, qemu().device_name(backend));
+  // QEMU numbers devices without an id by their places in its command line.
+  return address.starts_with("/machine/peripheral-anon/") ? top : address;
+}
+
 Result<Image> image_of(BlockDriverState* node) {
   std::array<char, PATH_MAX> backing_name{};
   qemu().backing_name(node, backing_name.data(), backing_name.size());
@@ -329,24 +347,17 @@ std::vector<Node> nodes() {
 }
 
 Result<std::vector<Drive>> drives(const Exports& exports) {
-  auto take_text = [&](char* text) {
-    std::unique_ptr<char, decltype(exports.g_free)> owner(text, exports.g_free);
-    return std::string(text != nullptr ? text : "");
-  };
   std::vector<Drive> found;
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
     Drive drive;
-    std::string device = take_text(qemu().device_name(backend));
+    std::string device = take_text(exports, qemu().device_name(backend));
     drive.is_flash = device.starts_with("/machine/system.flash");
-    drive.address = take_text(exports.qdev_get_dev_path(qemu().device(backend)));
-    if (drive.address.empty()) drive.address = qemu().backend_name(backend);
+    drive.is_cd = qemu().has_tray(backend);
     std::vector<BdrvChild*> chain = chain_of(backend);
     for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
     drive.images[0].traits.is_shared = lets_others_write(backend);
-    // QEMU numbers devices without an id by their places in its command line.
-    if (device.starts_with("/machine/peripheral-anon/")) device = drive.images[0].traits.name;
-    if (drive.address.empty()) drive.address = device;
+    drive.address = address_of(exports, backend, drive.images[0].traits.name);
     drive.traits.is_raw = is_as_large_as_its_storage(chain[0]->node);
     drive.traits.is_copied =
         awaits_vm() ? has_another_writer(chain[0]->node) : is_mirrored(backend);
@@ -389,6 +400,16 @@ int descriptor_being_reopened(const char* path) {
     if (offset < kMostBytesBeforeName) return storage_of(node) == node ? descriptor_of(node) : -1;
   }
   return -1;
+}
+
+// A guest whose tray is open hears of a change as it closes that.
+void signal_change_of_cd(const Exports& exports, const std::string& address) {
+  for (BlockBackend* backend : all(qemu().next_backend)) {
+    BdrvChild* root = qemu().root(backend);
+    if (root == nullptr || !qemu().has_tray(backend) || qemu().is_tray_open(backend)) continue;
+    if (address_of(exports, backend, file_of(root->node)) == address)
+      qemu().change_medium(backend, /*load=*/true, nullptr);
+  }
 }
 
 bool awaits_vm() {

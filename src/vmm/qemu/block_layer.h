@@ -34,6 +34,7 @@ struct Image {
 struct Drive {
   std::string address;  // On its bus, or else its name.
   bool is_flash = false;
+  bool is_cd = false;
   DiskTraits traits;  // Without the images.
   std::vector<Image> images;
 };
@@ -53,6 +54,9 @@ void drain();
 // For the argument of a call of open(). If QEMU is opening a node's file again by its name, this is
 // the descriptor that the node has now, and otherwise -1. Any thread may call it.
 int descriptor_being_reopened(const char* path);
+
+// Has that drive report a new medium to the guest, which then drops what it has cached of the old.
+void signal_change_of_cd(const Exports& exports, const std::string& address);
 
 // Whether QEMU has opened the disks for a VM that has yet to come.
 bool awaits_vm();

@@ -41,8 +41,6 @@ struct ImageCommand {
 // The commands that write or close an image fail from now on if `admit` does. `done` follows each,
 // in either case. Both may be called in a coroutine.
 void ask_before_writes(Result<> (*admit)(ImageCommand), void (*done)());
-// Whether a commit or a reopening has been among them.
-bool may_have_written_a_base();
 
 // Some commands of QMP and of the human monitor. Its methods need a BigLock.
 class Commands {

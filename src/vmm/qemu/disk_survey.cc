@@ -5,7 +5,10 @@
 #include <unistd.h>
 
 #include "base/units.h"
+#include "os/storage_identity.h"
 #include "os/wait.h"
+#include "vmm/qemu/rbd/hook.h"
+#include "vmm/qemu/rbd/paths.h"
 #include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
@@ -28,6 +31,22 @@ std::optional<FileVersion> version_of_base(const block_layer::Image& image) {
 bool is_same_file(const struct stat& one, const struct stat& other) {
   if (!S_ISREG(one.st_mode)) return one.st_rdev == other.st_rdev;
   return one.st_dev == other.st_dev && one.st_ino == other.st_ino;
+}
+
+// Hosts may reach one volume at other addresses, so those are left out. So is iSCSI, where each
+// host may have a target and a LUN of its own.
+std::string identify_network_disk(const std::string& name) {
+  if (name.starts_with("nbd://") || name.starts_with("nbd+unix://")) {
+    const std::string url = name.substr(0, name.find("?socket="));
+    const size_t slash = url.find('/', url.find("//") + 2);
+    const std::string exported = slash == std::string::npos ? "" : url.substr(slash + 1);
+    return exported.empty() ? exported : "nbd:" + exported;
+  }
+  std::string path = path_for_fence(name);
+  if (!path.starts_with("rbd:")) return {};
+  // The id outlives a rename, and differs from that of a namesake in another cluster.
+  const uint64_t id = identify_rbd_image(path);
+  return id != 0 ? fmt::format("rbd-id:{:x}", id) : path;
 }
 
 }  // namespace
@@ -65,8 +84,9 @@ void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
 }
 
 Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) {
-  if (!image.file) return true;
   ImageTraits& traits = image.traits;
+  traits.storage = image.file ? identify_storage(image.file) : identify_network_disk(traits.name);
+  if (!image.file) return true;
   // This has a network file system ask its server. If it fails, fstat() tells what is known.
   struct statx fresh{};
   ::statx(image.file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh);
@@ -130,6 +150,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
       }
       drive.traits.images.push_back(image.traits);
     }
+    drive.traits.takes_another_cd = changes_cds_ && is_waiting && drive.is_cd;
     // Each host may have its own file for a flash, whose contents travel with the devices' state.
     if (!drive.is_flash) disks[drive.address] = drive.traits;
   }

@@ -19,7 +19,8 @@ namespace pageferry::qemu {
 // of them. It must never be destroyed.
 class DiskSurvey {
  public:
-  explicit DiskSurvey(const Exports& qemu) : qemu_(qemu) {}
+  // With `changes_cds`, a destination offers to take a VM whose CD has other data.
+  DiskSurvey(const Exports& qemu, bool changes_cds) : qemu_(qemu), changes_cds_(changes_cds) {}
 
   // Of which images it reads samples, unless it has since they last changed.
   enum class Sampling { kNone, kReadOnly, kAll };
@@ -56,6 +57,7 @@ class DiskSurvey {
   Result<bool> identify(block_layer::Image& image, Sampling sampling);
 
   const Exports& qemu_;
+  const bool changes_cds_;
   Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
   std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
   std::map<std::pair<FileVersion, FileVersion>, bool> are_equal_;

@@ -52,7 +52,7 @@ bool has_copy_to_sample(const Traits::Disks& sources, const Traits::Disks& own) 
   return std::ranges::any_of(own, [&](const auto& each) {
     if (!sources.contains(each.first)) return false;
     const ImageTraits &there = sources.at(each.first).images[0], &here = each.second.images[0];
-    return there.inode != here.inode && there.digest != 0 && here.digest == 0;
+    return !has_same_inode(here, there) && there.digest != 0 && here.digest == 0;
   });
 }
 
@@ -159,10 +159,24 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
   // One that has been written since the move began may still have the same data.
   if (!check_can_run(sources, traits)) survey_.await_bases(traits.disks, now() + kPatienceForBases);
   PF_TRY(check_can_run(sources, traits));
+  changed_cds_.clear();
+  for (const auto& [address, disk] : traits.disks) {
+    if (sources.disks.contains(address) && needs_change_of_cd(sources.disks[address], disk))
+      changed_cds_.insert(address);
+  }
   for (const auto& [thing, _] : needs) {
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
   }
   return state;
+}
+
+void Disks::handle_loaded() {
+  if (changed_cds_.empty()) return;
+  BigLock lock(qemu_);
+  for (const std::string& address : changed_cds_) {
+    say({"the CD at ", address, " has other data on this host, so the guest sees it changed"});
+    block_layer::signal_change_of_cd(qemu_, address);
+  }
 }
 
 }  // namespace pageferry::qemu

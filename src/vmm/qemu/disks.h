@@ -40,6 +40,9 @@ class Disks {
   // Fails unless this destination meets those, and can read its disks. Returns the state without
   // them.
   Result<std::span<const char>> check_arrival(std::span<const char> state, const Traits& lasting);
+  // Call it once that state has been loaded. It tells the guest of each CD that has other data
+  // here.
+  void handle_loaded();
 
  private:
   const Exports& qemu_;
@@ -51,8 +54,9 @@ class Disks {
   Inventory started_with_;
   Inventory present_;
   std::set<std::string> changed_earlier_;
-  DiskSurvey survey_{qemu_};
+  DiskSurvey survey_{qemu_, /*changes_cds=*/managed_};
   Traits::Disks leaving_;
+  std::set<std::string> changed_cds_;  // By their addresses.
 };
 
 }  // namespace pageferry::qemu

@@ -86,7 +86,6 @@ Inventory changes(const Inventory& before, const Inventory& now) {
   return changed;
 }
 
-// An older adapter knows neither addresses nor sizes, so they are asked for only where they matter.
 Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts) {
   Inventory needs = changes(at_start, now);
   for (const auto& [thing, what] : now) {
@@ -95,12 +94,6 @@ Inventory demands(const Inventory& at_start, const Inventory& now, Doubts doubts
                                     : doubts.rest)
       needs[thing] = what;
   }
-  // A size that has come with other files needs no word of its own.
-  std::erase_if(needs, [&](const auto& one) {
-    if (doubts.sizes || !one.first.starts_with(kSize)) return false;
-    std::string disk = fmt::format("{}{}", kDisk, one.first.substr(kSize.size()));
-    return entry(at_start, disk) != entry(now, disk);
-  });
   return needs;
 }
 

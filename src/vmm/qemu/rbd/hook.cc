@@ -53,6 +53,11 @@ bool may_have_rbd_mark(const std::string& path, uint32_t vm) {
   return image && (*image)->get(fence::RbdMark::key_of(vm)) != "";
 }
 
+uint64_t identify_rbd_image(const std::string& path) {
+  const Result<std::shared_ptr<fence::RbdHeader>> image = find_image(path);
+  return image ? (*image)->identity() : 0;
+}
+
 bool has_closed_rbd_image() { return has_closed.exchange(false); }
 
 extern "C" [[gnu::visibility("default")]] int rbd_open(void* pool, const char* name, void** handle,

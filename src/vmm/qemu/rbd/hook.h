@@ -21,6 +21,9 @@ void call_after_opening_rbd(void (*call)(const std::string& path));
 // Whether that image has the VM's mark, or may have it. It waits for Ceph.
 bool may_have_rbd_mark(const std::string& path, uint32_t vm);
 
+// A hash of the id that the image got as it was created, or 0. It does not wait for Ceph.
+uint64_t identify_rbd_image(const std::string& path);
+
 // Whether QEMU has closed an image since the last call.
 bool has_closed_rbd_image();
 

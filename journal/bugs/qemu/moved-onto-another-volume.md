@@ -1,0 +1,30 @@
+# A VM was moved onto another volume of the same size
+
+**Fixed** for volumes that have an identity, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage.
+
+**How it showed.** A move onto another NBD export or RBD image completed, and the guest read other data. A stale `/dev/sdX` in the destination's XML could reach another tenant's volume. Two hosts' own files passed too if they had one inode number, which is likely on hosts that were installed alike. So did a host's own copy of a shareable volume that differed between the samples.
+
+**Cause.** Only regular files were told apart, and an inode number was trusted without its file system.
+
+**Fix.** Each image tells what storage it is on. Two identities of one kind that differ refuse the move, before precopy and again in the pause. Different kinds prove nothing, since one host may use the kernel's RBD client and the other QEMU's.
+
+| storage | identity |
+| --- | --- |
+| RBD in QEMU, or in the kernel | The image's id. A snapshot in QEMU goes by its name |
+| NBD | The export's name |
+| A SCSI or NVMe device, also below multipath or dm-crypt | Its WWID, if that is an NAA, an EUI or a UUID, and the partition's number |
+| A logical volume | Its UUID |
+| A file on ext4, XFS, Btrfs, ZFS, F2FS or tmpfs | The kernel's boot id and the device number. If these differ, the file is held to the rules for a copy |
+
+| option | why not |
+| --- | --- |
+| QEMU's whole name of the disk | Hosts reach one volume by other monitors, sockets and device names |
+| An iSCSI target and LUN, or any WWID | Arrays map a volume to each host under its own numbers, and tgt makes its WWID from such numbers. A sound VM would be stranded |
+| A file's time of birth | Hosts that were cloned from one disk share it |
+| Put the identity into the idle `digest` | A file's identity has no idle field there. The last release passes over a line that it does not know, so the identities have their own |
+
+**A slip.** QEMU writes no slash before `?socket=` if an export has no name, and the first parser took the socket's path for the name. A test with a socket for each host was refused.
+
+**Not shown.** Block devices were tried only against a model of sysfs, in `src/os/storage_identity_test.cc`. [What cannot be seen](../../decisions/comparing-disks.md) is listed with the design.
+
+**Tests.** `tests/test_other_volumes.py`, and the last tests of a shareable volume in `tests/test_qemu_image_limits.py`.
