@@ -293,6 +293,12 @@ std::string table(const v1::ListMigrationsResponse& list) {
   return align(rows);
 }
 
+std::string doubt_of_fence(const v1::Vm& vm) {
+  return fmt::format(
+      "{} has no fence against other hosts, unless this one exports its local disk {}", vm.name(),
+      vm.fence().local_disk());
+}
+
 std::string table(const v1::ListVmsResponse& list) {
   std::string doubt =
       list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
@@ -310,6 +316,7 @@ std::string table(const v1::ListVmsResponse& list) {
       blocked += fmt::format("QEMU cannot migrate {}: {}\n", vm.name(), vm.blocker());
     if (vm.has_fence() && !vm.fence().is_there())
       blocked += fmt::format("{} has no fence: {}.\n", vm.name(), vm.fence().why_none());
+    if (!vm.fence().local_disk().empty()) blocked += doubt_of_fence(vm) + ".\n";
   }
   return align(rows) + blocked + doubt;
 }

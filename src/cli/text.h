@@ -39,6 +39,8 @@ std::string align(const std::vector<Row>& rows);
 std::string summary(const v1::Migration& migration);
 std::string table(const v1::ListMigrationsResponse& list);
 std::string table(const v1::ListVmsResponse& list);
+// For a VM whose fence has a local_disk.
+std::string doubt_of_fence(const v1::Vm& vm);
 
 // Proto3 JSON on one line, with the field names of agent.proto and with default values.
 std::string json_line(const google::protobuf::Message& message);

@@ -9,14 +9,14 @@ namespace pageferry::vmm {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Attempt, id, destination, is_qemus, obstacle, stage,
                                                 error, started_unix_ms, ended_unix_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, vm, stopped_unix_ms, blocker, refusal,
-                                                attempts)
+                                                local_disk, attempts)
 
 std::string encode(const Facts& facts) {
   return nlohmann::json(facts).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 Result<Facts> decode_facts(std::string_view packet) {
-  // Each key, value and bracket costs an allocation. Today's facts have at most 157.
+  // Each key, value and bracket costs an allocation. Today's facts have at most 159.
   constexpr size_t kMostTokens = 512;
   auto count = [tokens = size_t{0}](auto&&...) mutable {
     // The parser has no other way to be stopped.
@@ -35,6 +35,7 @@ Result<Facts> decode_facts(std::string_view packet) {
   auto cut = [](std::string& text, size_t bytes) { text = text.substr(0, bytes); };
   cut(facts.blocker, Facts::kMostTextBytes);
   cut(facts.refusal, Facts::kMostTextBytes);
+  cut(facts.local_disk, Facts::kMostTextBytes);
   for (Attempt& attempt : facts.attempts) {
     cut(attempt.destination, Facts::kMostAddressBytes);
     cut(attempt.obstacle, Facts::kMostTextBytes);

@@ -51,9 +51,11 @@ struct Facts {
   static constexpr size_t kMostBytes = 128 << 10;  // Even if JSON has to escape every letter.
 
   std::string vm;
-  int64_t stopped_unix_ms = 0;    // Zero while its vCPUs run.
-  std::string blocker;            // Why QEMU would refuse any migration of it.
-  std::string refusal;            // Why a move of it would be refused without TLS.
+  int64_t stopped_unix_ms = 0;  // Zero while its vCPUs run.
+  std::string blocker;          // Why QEMU would refuse any migration of it.
+  std::string refusal;          // Why a move of it would be refused without TLS.
+  std::string
+      local_disk;  // One of its writable images, if all are on this host's own file systems.
   std::vector<Attempt> attempts;  // The latest, oldest first.
 
   bool operator==(const Facts&) const = default;
