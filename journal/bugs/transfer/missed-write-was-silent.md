@@ -1,0 +1,11 @@
+# A write that tracking missed was silent
+
+**Fixed.** The move says `STALE MEMORY` and exits with 18. Where QEMU can see the writer, the write is sent. Otherwise the bytes still arrive stale, which only `--verify` prevents.
+
+**How it showed.** A test stored 18 bytes through a second mapping of a QEMU's memory in precopy. Both hosts said `completed`, and the destination had the old bytes.
+
+**Cause.** Blocks that the log calls clean are settled unread, and nothing looked at them again.
+
+**Fix.** [An audit, and a search for other writers](../../decisions/audit.md).
+
+**Tests.** `tests/test_missed_writes.py`, `src/agent/migration/audit_test.cc`, and two tests of stale memory in `src/fleet/rollout_test.cc`.
