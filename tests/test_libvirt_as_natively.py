@@ -49,14 +49,12 @@ def test_preallocated_memory_arrives_allocated(cloud):
     wait_until(lambda: beta.allocated("db1") == 128 * MiB, "all memory to be allocated")
 
 
-@known_issue("preallocated memory is thin during the move")
 def test_and_is_so_during_the_move(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = firmware_only(cloud, "<allocation mode='immediate'/>", mib=128, memory="small")
     await_attach(alpha)
     held_at_the_offer(domain, alpha, beta)
-    with the_known_issue():
-        assert beta.allocated("db1") == 128 * MiB
+    assert beta.allocated("db1") == 128 * MiB
 
 
 def test_a_suspend_ends_the_move_of_a_domain_without_a_dirty_log(cloud):

@@ -173,14 +173,16 @@ Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes,
   return {};
 }
 
-void GuestMemory::zero(std::span<const Extent> extents, const Puncher& puncher) const {
+void GuestMemory::zero(std::span<const Extent> extents, const Puncher& puncher,
+                       const Regions& kept_whole) const {
+  auto is_freed = [&](size_t region) { return has_small_pages(region) && !kept_whole[region]; };
   std::vector<Puncher::Hole> holes;
   for (Extent extent : extents) {
-    if (has_small_pages(extent.region)) note_hole(extent, holes);
+    if (is_freed(extent.region)) note_hole(extent, holes);
   }
   bool are_punched = puncher.punch(holes).has_value();
   for (auto [region, offset, bytes] : extents) {
-    if (!has_small_pages(region) || !are_punched) std::memset(at(region, offset), 0, bytes);
+    if (!is_freed(region) || !are_punched) std::memset(at(region, offset), 0, bytes);
   }
 }
 
@@ -224,6 +226,13 @@ uint64_t GuestMemory::hole_bytes() const {
     if (has_small_pages(region)) bytes += files_[region].bytes - allocated_bytes(region);
   }
   return bytes;
+}
+
+GuestMemory::Regions GuestMemory::regions_without_holes() const {
+  Regions regions;
+  for (size_t region = 0; region < files_.size(); ++region)
+    regions[region] = has_small_pages(region) && allocated_bytes(region) == files_[region].bytes;
+  return regions;
 }
 
 void GuestMemory::discard(const std::atomic<bool>& gives_up) const {

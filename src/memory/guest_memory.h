@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,8 @@ namespace pageferry {
 // so such a region is read with peek(), and only what is written is allocated.
 class GuestMemory {
  public:
+  using Regions = std::bitset<kMaxRegions>;
+
   // Validates and maps the regions, without allocating anything. It copies the descriptors.
   static Result<GuestMemory> map(std::span<const RegionFile> regions);
   // The same in two steps. Between them only the files may be used, and by one thread.
@@ -62,8 +65,10 @@ class GuestMemory {
   // file has shrunk.
   Result<> allocate(Extent extent) const;
 
-  // Destination: fills the extents with zeros. Small pages are freed instead.
-  void zero(std::span<const Extent> extents, const Puncher& puncher = {}) const;
+  // Destination: fills the extents with zeros. Small pages are freed instead, but for
+  // those of the regions in `kept_whole`.
+  void zero(std::span<const Extent> extents, const Puncher& puncher = {},
+            const Regions& kept_whole = {}) const;
 
   // Maps the extent for reading, so that sending it takes no page faults. That allocates its holes.
   // Once the mapping is no longer intact, it only checks that peek() can stand in.
@@ -80,6 +85,7 @@ class GuestMemory {
 
   // How much of the regions of small pages is not allocated.
   uint64_t hole_bytes() const;
+  Regions regions_without_holes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
   void discard(const std::atomic<bool>& gives_up) const;

@@ -58,6 +58,10 @@ class ArrivingVm : public Vmm {
 
   // Fails unless there is room for all small pages but `hole_bytes` of them.
   virtual Result<> prepare_memory(uint64_t hole_bytes) = 0;
+  // After that, has the VMM allocate the small pages that it wants preallocated. A VMM that fails
+  // at this still takes the VM.
+  virtual bool may_preallocate() const { return false; }
+  virtual void preallocate(const Done& done) { done({}); }
   virtual Result<> allocate(Extent extent) = 0;
   // It is only for Connection::read_payload(): the driver never looks at guest memory.
   virtual std::span<std::byte> memory(Extent extent) = 0;
