@@ -6,7 +6,6 @@ import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from fleets import CELL, happens
-from known import known_issue, the_known_issue
 from rig import wait_until
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
@@ -59,11 +58,8 @@ def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
     assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
 
 
-ALL_UNDER_WAY = known_issue("a deadline switches over every move that is under way")
-
-
 @pytest.mark.own_cores  # A move that is slow to be prepared makes way for another.
-@pytest.mark.parametrize("begins_calmly", [False, pytest.param(True, marks=ALL_UNDER_WAY)])
+@pytest.mark.parametrize("begins_calmly", [False, True])
 def test_a_deadline_puts_no_more_vms_into_postcopy_than_fill_the_link(rig, begins_calmly):
     plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
     where = (plane.addresses(CELL), "64MiB", {"link.rate": "16Mbit"})
@@ -82,8 +78,7 @@ def test_a_deadline_puts_no_more_vms_into_postcopy_than_fill_the_link(rig, begin
         wait_until(lambda: count("precopy") == 3, "precopy", every=0.1)
     plane.ask("drain", "a", "--detach", "--deadline", "1ms")
     wait_until(lambda: count("postcopy") >= 2, "postcopy", every=0.1)
-    with the_known_issue():
-        assert not happens(lambda: count("postcopy") > 2, 60 if begins_calmly else 3)
+    assert not happens(lambda: count("postcopy") > 2, 60 if begins_calmly else 3)
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
