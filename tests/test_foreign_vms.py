@@ -42,3 +42,25 @@ def test_a_host_with_a_foreign_vm_is_neither_drained_nor_rebooted(request, rig, 
     foreign.kill()
     assert plane.cli("drain", "a").returncode == 0
     await_grant(a)
+
+
+@pytest.mark.parametrize("hidepid", ["invisible", "noaccess"])
+def test_no_reboot_is_granted_while_proc_hides_processes(rig, hidepid):
+    _, a, _ = start_fleet(rig, dict(a=[], b=[]))
+
+    def restart_agent(groups):
+        hide = f"mount -t proc -o hidepid={hidepid},gid=4242 proc /proc"
+        drop = f'exec setpriv {groups} --bounding-set=-sys_ptrace --inh-caps=-sys_ptrace "$@"'
+        a.host.stop()
+        a.host.agent_wrapper = ["unshare", "--mount", "sh", "-c", f"{hide} && {drop}", "sh"]
+        a.host.start()
+
+    foreign = rig.adopt(Process(VMMS["qemu"], rig.directory / "foreign.log", cwd=a.host.directory))
+    wait_until((a.host.directory / "started").exists, "the foreign VM")
+    restart_agent("--clear-groups")
+    wait_until(lambda: "hidepid" in refusal(a), "the reason", every=0.2)
+    assert "hidepid" in a.host.cli("check", "--config", a.host.config_file).stdout
+
+    foreign.kill()
+    restart_agent("--groups=4242")
+    await_grant(a)

@@ -10,6 +10,7 @@
 
 #include "agent/host/command.h"
 #include "agent/host/headroom.h"
+#include "agent/host/processes.h"
 #include "agent/libvirt/libvirtd.h"
 #include "daemon/printable.h"
 #include "vmm/socket.h"
@@ -87,6 +88,8 @@ v1::Examination examine_agent(const Config& config, const AgentState& state) {
   note("arrivals", state.takes_vms, /*is_problem=*/false);
   note("last launch", state.last_launch, /*is_problem=*/false);
   note("libvirtd", check_libvirtd(config), /*is_problem=*/false);
+  if (!config.fleet.planners.empty())
+    note("reboots", check_sees_every_process(root_of_host(config)), /*is_problem=*/false);
   if (!config.metrics.listen.empty() && !state.serves_metrics) {
     note("metrics", fail("they are not served, so no alert can fire; the agent's log says why"),
          /*is_problem=*/false);

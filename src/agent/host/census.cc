@@ -25,14 +25,6 @@ constexpr const char* kUserfaultfdDevice = "/dev/userfaultfd";
 constexpr int kMostGone = 64;
 constexpr uint64_t kAnyAge = UINT64_MAX;
 
-// Not so in a container, nor with `hidepid`.
-bool sees_every_process() {
-  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;
-  struct stat found{};
-  return ::stat("/proc/self/ns/pid", &found) == 0 && found.st_ino == kFirstPidNamespace &&
-         birth_of(1).has_value();
-}
-
 // From /proc/PID/status.
 struct Process {
   pid_t pid = 0;
@@ -239,7 +231,7 @@ Result<> Census::check_other_sockets(Attached attached, uint64_t born_by, bool i
 
 Result<> Census::check_is_a_strangers(const Error& lock, Attached attached, uint64_t born_by,
                                       const IsSought& is_sought) {
-  if (!sees_every_process()) return std::unexpected(lock);
+  if (!check_sees_every_process("/")) return std::unexpected(lock);
   Result<pid_t> suspect = find_suspect(attached, admitted_.load(), born_by, is_sought);
   if (!suspect) return std::unexpected(lock);
   if (*suspect == 0) return {};
@@ -269,8 +261,8 @@ Result<pid_t> Census::find_suspect(Attached attached, const v1::AdmittedVmms& ad
   if (pid_t last = last_suspect_; last != 0 && is_suspect(last).value_or(false)) return last;
   for (pid_t pid : PF_TRY(numbers_in("/proc"))) {
     Result<bool> found = is_suspect(pid);
-    // With `hidepid` nothing but a lock can tell.
-    if (!found && !is_sought && !sees_every_process()) continue;
+    // With `hidepid`, ForeignVms holds the reboot up and says why.
+    if (!found && !is_sought && !check_sees_every_process("/")) continue;
     if (PF_TRY(std::move(found))) return last_suspect_ = pid;
   }
   return 0;

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <sstream>
 
 #include "os/fd.h"
+#include "os/process.h"
 
 namespace pageferry {
 
@@ -48,6 +50,22 @@ fs::path root_of_host(const Config& config) {
   auto common_end = std::ranges::mismatch(socket, boot_id).in1;
   for (auto part = socket.begin(); part != common_end; ++part) root /= *part;
   return root;
+}
+
+// A host that shares its kernel with others may well be a namespace.
+Result<> check_sees_every_process(const fs::path& root) {
+  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;
+  struct stat own{};
+  if (::stat("/proc/self/ns/pid", &own) != 0) return fail_errno("reading /proc/self/ns/pid");
+  if (root == root.root_path() && own.st_ino != kFirstPidNamespace)
+    return fail("the agent has a PID namespace of its own; run it in the host's");
+  if (Result<Birth> init = birth_of(1); !init) {
+    return fail(
+        "/proc hides other users' processes ({}); with hidepid, add the agent's user to the group "
+        "in the mount's gid= option",
+        init.error().message);
+  }
+  return {};
 }
 
 Result<std::vector<std::string>> thread_names_of(pid_t process) {

@@ -1,13 +1,11 @@
 #include "agent/membership/foreign_vms.h"
 
 #include <fnmatch.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <sstream>
 
-#include "agent/host/processes.h"
 #include "daemon/printable.h"
 #include "os/wait.h"
 #include "vmm/presence.h"
@@ -72,11 +70,6 @@ Result<pid_t> process_of(const fs::path& thread) {
   return process;
 }
 
-// As with `hidepid`.
-bool is_hidden(const fs::path& process) {
-  return ::access((process / "task").c_str(), R_OK) != 0 && (errno == EACCES || errno == EPERM);
-}
-
 v1::Vm unmovable(const std::string& name, const std::string& obstacle) {
   v1::Vm vm;
   vm.set_name(name);
@@ -106,6 +99,7 @@ std::vector<v1::Vm> ForeignVms::list(std::span<const v1::Vm> known, bool is_clos
 }
 
 Result<std::vector<pid_t>> ForeignVms::search(std::span<const v1::Vm> known) const {
+  PF_TRY(check_sight_(root_));
   std::vector<pid_t> found;
   auto is_new = [&](pid_t process) {
     return process != 0 && std::ranges::count(known, process, &v1::Vm::pid) == 0 &&
@@ -117,7 +111,6 @@ Result<std::vector<pid_t>> ForeignVms::search(std::span<const v1::Vm> known) con
   for (pid_t process : all) {
     if (found.size() == kMostListed) break;
     Result<pid_t> vmm = is_new(process) ? vmm_shown_by(process) : 0;
-    if (!vmm && is_hidden(proc_ / std::to_string(process))) continue;
     if (!vmm) return std::unexpected(vmm.error());
     if (is_new(*vmm) && is_of_this_host(*vmm) && !has_library(*vmm)) found.push_back(*vmm);
   }

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "agent/host/processes.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "pageferry/v1/agent.pb.h"
@@ -16,9 +17,12 @@ namespace pageferry {
 // that KVM starts for each VM, and those of well-known VMMs.
 class ForeignVms {
  public:
+  using CheckSight = Result<> (*)(const std::filesystem::path& root);
+
   // Unless `root` is "/", only a process whose working directory is below it is of this host.
-  explicit ForeignVms(std::filesystem::path root, std::filesystem::path proc = "/proc")
-      : root_(std::move(root)), proc_(std::move(proc)) {}
+  explicit ForeignVms(std::filesystem::path root, std::filesystem::path proc = "/proc",
+                      CheckSight check_sight = check_sees_every_process)
+      : root_(std::move(root)), proc_(std::move(proc)), check_sight_(check_sight) {}
 
   // Some of those whose processes are not among `known`, as VMs with an obstacle and no memory. If
   // it cannot look, there is one that says so. An empty answer may be seconds old, unless it
@@ -33,6 +37,7 @@ class ForeignVms {
 
   const std::filesystem::path root_;
   const std::filesystem::path proc_;
+  const CheckSight check_sight_;
   Instant next_search_;
 };
 

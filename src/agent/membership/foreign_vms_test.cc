@@ -28,7 +28,9 @@ class Foreigners : public testing::Test {
     std::vector<v1::Vm> vms(1);
     vms[0].set_pid(known);
     std::vector<std::string> found;
-    for (const v1::Vm& vm : ForeignVms("/", proc_).list(vms, true)) found.push_back(vm.name());
+    auto sees_all = [](const std::filesystem::path&) { return Result<>(); };
+    for (const v1::Vm& vm : ForeignVms("/", proc_, sees_all).list(vms, true))
+      found.push_back(vm.name());
     return found;
   }
 
