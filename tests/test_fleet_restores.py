@@ -30,8 +30,8 @@ def copy_of(machine):
     return machine.host.config["state_dir"] / "fleet.intent"
 
 
-def split_etcd(rig, hosts="a"):
-    """One member is restored alone, and the two others come back with their data."""
+def split_etcd(rig, hosts="a", by_force=False):
+    """One member is restored or forced to go on alone, and the two others come back with their data."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
     a, *_ = [Machine(rig, it, CELL, it, plane.addresses(CELL), "64MiB") for it in hosts]
     plane.await_hosts(len(hosts))
@@ -39,8 +39,12 @@ def split_etcd(rig, hosts="a"):
     snapshot = save(rig, last)
     for daemon in plane.daemons():
         daemon.kill()
-    last.restore(snapshot, alone=True)
-    last.start()
+    if by_force:
+        # The others cannot call it, as when its data has gone to another host.
+        last.start(flags=["--force-new-cluster", f"--listen-peer-urls=https://{last.address}:2381"])
+    else:
+        last.restore(snapshot, alone=True)
+        last.start()
     # The operator tells the planner that is still there. The other one's host is off.
     settings = surviving.config_file.read_text()
     for member in lost:
@@ -56,8 +60,9 @@ def split_etcd(rig, hosts="a"):
     return plane, lost, returning, surviving, a
 
 
-def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig):
-    plane, lost, returning, surviving, _ = split_etcd(rig)
+@pytest.mark.parametrize("by_force", [False, True])
+def test_a_cell_has_one_planner_when_old_members_of_etcd_return(rig, by_force):
+    plane, lost, returning, surviving, _ = split_etcd(rig, by_force=by_force)
     seen = len(returning.events())
     returning.start()
 

@@ -8,4 +8,4 @@ target_compile_definitions(pageferry-planner PRIVATE PAGEFERRY_VERSION="${PAGEFE
 target_link_libraries(pageferry-planner PRIVATE pf_planner pf_steady_grpc_waits CLI11::CLI11)
 install(TARGETS pageferry-planner DESTINATION ${CMAKE_INSTALL_SBINDIR})
 
-pageferry_test(planner SOURCES seal_test.cc seekers_test.cc)
+pageferry_test(planner SOURCES etcd_test.cc seal_test.cc seekers_test.cc)

@@ -2,6 +2,7 @@
 
 #include <grpcpp/grpcpp.h>
 
+#include <algorithm>
 #include <future>
 
 #include "daemon/log.h"
@@ -20,21 +21,36 @@ etcd::LeaseRef ref_to(int64_t lease) {
 
 }  // namespace
 
+bool Membership::may_share_cluster_with(const Membership& other) const {
+  auto omits = [](const Membership& one, uint64_t id) {
+    return !one.listed.empty() && !one.listed.contains(id);
+  };
+  return cluster == other.cluster && !omits(*this, other.member) && !omits(other, member);
+}
+
 Result<Etcd> Etcd::connect(const Credentials& credentials,
                            const std::vector<std::string>& members) {
   Etcd client;
   for (const std::string& address : members) {
     auto channel = PF_TRY(dial(credentials, address, kEtcdPort, ""));
-    client.members_.push_back(
-        {address, channel, etcd::KV::NewStub(channel), etcd::Lease::NewStub(channel)});
+    client.members_.push_back({address, channel, etcd::KV::NewStub(channel),
+                               etcd::Lease::NewStub(channel), etcd::Cluster::NewStub(channel)});
   }
   return client;
 }
 
 bool Etcd::get_ready_to_replace(const Etcd& other) {
   current_ = other.current_;
-  cluster_ = other.cluster_;
+  answered_last_ = other.answered_last_;
   return members_[current_].channel->WaitForConnected(std::chrono::system_clock::now() + 10ms);
+}
+
+// Adds the list that this member gave when the split was last seen.
+Membership Etcd::with_list(const Membership& member) const {
+  auto seen = std::ranges::find_if(split_, [&](const Membership& one) {
+    return one.cluster == member.cluster && one.member == member.member;
+  });
+  return seen != split_.end() ? *seen : member;
 }
 
 template <typename Reply>
@@ -46,10 +62,12 @@ Result<Reply> Etcd::call(auto attempt) {
   Member& member = members_[current_];
   Reply reply;
   grpc::Status status = attempt(member, &context, &reply);
-  if (status.ok() && keeps_to_cluster_ && reply.header().cluster_id() != cluster_)
+  const Membership from{reply.header().cluster_id(), reply.header().member_id()};
+  if (status.ok() && !split_.empty() &&
+      !with_list(from).may_share_cluster_with(with_list(answered_last_)))
     status = {grpc::UNAVAILABLE, "it is of another cluster"};
   if (status.ok()) {
-    cluster_ = reply.header().cluster_id();
+    answered_last_ = from;
     return reply;
   }
   current_ = (current_ + 1) % members_.size();
@@ -101,18 +119,32 @@ Result<etcd::TxnResponse> Etcd::transact(const etcd::TxnRequest& request) {
   });
 }
 
-std::map<std::string, etcd::TxnResponse> Etcd::ask_each(const etcd::TxnRequest& request) const {
-  std::map<std::string, std::future<Result<etcd::TxnResponse>>> calls;
+// The transaction comes first, since a member that has passed one has caught up with its cluster.
+Result<Etcd::Answer> Etcd::ask(const etcd::TxnRequest& request) {
+  const bool succeeded = PF_TRY(transact(request)).succeeded();
+  Membership from = answered_last_;
+  auto list = [](Member& member, auto* context, auto* reply) {
+    return member.cluster->MemberList(context, {}, reply);
+  };
+  Result<etcd::MemberListResponse> told = call<etcd::MemberListResponse>(list);
+  for (int i = 0; told && i < told->members_size(); ++i) from.listed.insert(told->members(i).id());
+  // A proxy lists only itself.
+  if (!from.listed.contains(from.member)) from.listed.clear();
+  return Answer{std::move(from), succeeded};
+}
+
+std::map<std::string, Etcd::Answer> Etcd::ask_each(const etcd::TxnRequest& request) const {
+  std::map<std::string, std::future<Result<Answer>>> calls;
   for (const Member& member : members_) {
     calls[member.address] = std::async(std::launch::async, [&] {
       Etcd one;
       one.members_ = {member};
-      return one.transact(request);
+      return one.ask(request);
     });
   }
-  std::map<std::string, etcd::TxnResponse> answers;
+  std::map<std::string, Answer> answers;
   for (auto& [address, pending] : calls) {
-    if (Result<etcd::TxnResponse> answer = pending.get()) answers[address] = *std::move(answer);
+    if (Result<Answer> answer = pending.get()) answers[address] = *std::move(answer);
   }
   return answers;
 }
