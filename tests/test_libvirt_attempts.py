@@ -8,11 +8,10 @@ import sys
 
 import pytest
 import test_libvirt
-from fleet.control_plane import ControlPlane
 from libvirt import NATIVE, LoadedDomain, Move
+from libvirt_fleets import VIRSH_MIGRATE, join_a_fleet
 from rig import wait_until
 from test_libvirt import CRAWL, booted, moved
-from test_libvirt_fleet import VIRSH_MIGRATE
 from test_libvirt_second_attempt import kill
 
 cloud = test_libvirt.cloud
@@ -45,16 +44,6 @@ def listed(host):
     """The outcome and the mover of each line of `pageferry list`."""
     moves = json.loads(host.agent.cli("--json", "list").stdout)["migrations"]
     return [(m["outcome"][8:].lower(), m["mover"][6:].lower()) for m in moves]
-
-
-def join_a_fleet(rig, cloud, **settings):
-    """Returns a function that runs the CLI against the planner, and two hosts."""
-    plane = ControlPlane(rig, ["east"], members=1, place=cloud.place)
-    fleet = {"fleet.planners": plane.addresses("east"), "fleet.cell": "east", "fleet.rack": "r1"}
-    fleet |= {"fleet.memory": ["2GiB:4KiB", "2GiB:2MiB"], "libvirt.migrate_command": VIRSH_MIGRATE}
-    hosts = cloud.hosts("alpha", "beta", config=fleet | settings)
-    cloud.call(lambda: plane.await_hosts(2))
-    return lambda *arguments: cloud.call(lambda: plane.cli(*arguments)), *hosts
 
 
 def test_status_follows_a_domain_that_qemu_has_moved_after_an_order_failed(cloud):

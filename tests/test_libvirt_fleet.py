@@ -11,6 +11,7 @@ from fleet.control_plane import ControlPlane
 from fleet.machine import fleetlock
 from fleets import happens
 from libvirt import NATIVE, Cloud, LoadedDomain
+from libvirt_fleets import VIRSH_MIGRATE
 from rig import RigError, wait_until
 from test_libvirt_handover import let_it_claim, runs_on
 from test_libvirt_last_steps import await_virsh
@@ -18,14 +19,6 @@ from test_libvirt_second_attempt import kill
 from test_packaging import PACKAGING, shut_down
 
 pytestmark = pytest.mark.heavy
-
-VIRSH_MIGRATE = [
-    *("sh", "-c"),
-    # However slow the machine is, the move then ends.
-    'virsh -c qemu:///system migrate-setmaxdowntime "$PAGEFERRY_VM" 60000;'
-    'exec virsh -c qemu:///system migrate --live --p2p --unsafe "$PAGEFERRY_VM"'
-    ' "qemu+tcp://$PAGEFERRY_DESTINATION/system"',
-]
 
 
 def test_migrate_refuses_a_domain_or_has_libvirt_move_it(rig):
