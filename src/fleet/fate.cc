@@ -114,7 +114,7 @@ bool is_being_sent_by_qemu(const v1::Claim& claim, const Host* from) {
 // waits there is its receiver. The command may try again, but only until all has been sent.
 bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
   if (claim.is_in_to_qemu()) return false;
-  if (is_in_its_qemu(claim, to)) {
+  if (is_in_its_qemu(claim, to) || runs_with_all_memory(claim, from, to)) {
     claim.set_is_in_to_qemu(true);
     return true;
   }
@@ -129,6 +129,16 @@ bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
 bool is_awaited_by_qemu(const v1::Claim& claim, const Host* to) {
   return !claim.is_in_to_qemu() && claim.to_qemu() != 0 &&
          claim.to_qemu() == incoming_qemu(claim, to, false);
+}
+
+// This needs no answer from the destination's libvirtd.
+bool runs_with_all_memory(const v1::Claim& claim, const Host* from, const Host* to) {
+  return is_awaited_by_qemu(claim, to) && find_at(claim, to)->is_known_to_run &&
+         find_completion(claim, from) != nullptr;
+}
+
+bool needs_destinations_word(const v1::Claim& claim, const v1::Migration& completed) {
+  return completed.used_qemus_postcopy() && claim.to_qemu() != 0 && !claim.is_in_to_qemu();
 }
 
 void note_source_vmm(v1::Claim& claim, const Vm& vm) {
@@ -222,7 +232,7 @@ const v1::Migration* find_completion(const v1::Claim& claim, const Host* from) {
 bool is_handed_over_by_its_source(const v1::Claim& claim, const Host* from) {
   return from != nullptr && std::ranges::any_of(from->completed, [&](const v1::Migration& m) {
            return is_departure(claim, m) && claim.from_vmm() != 0 &&
-                  m.presence_id() == claim.from_vmm();
+                  m.presence_id() == claim.from_vmm() && !needs_destinations_word(claim, m);
          });
 }
 

@@ -17,6 +17,12 @@ bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to);
 bool is_being_sent_by_qemu(const v1::Claim& claim, const Host* from);
 // That QEMU is still there, and has yet to be seen with all of the domain.
 bool is_awaited_by_qemu(const v1::Claim& claim, const Host* to);
+// That QEMU runs the guest, and the source has sent it all memory.
+bool runs_with_all_memory(const v1::Claim& claim, const Host* from, const Host* to);
+// Whether a departure that its source calls completed still needs the word of the QEMU that was
+// seen to wait for it. After QEMU's own postcopy, a libvirtd that restarts there may yet end that
+// QEMU.
+bool needs_destinations_word(const v1::Claim& claim, const v1::Migration& completed);
 
 // Whether the claim's VM is known to have had another VMM at its source than this one.
 bool is_a_namesake(const v1::Claim& claim, const Vm& vm);

@@ -503,6 +503,54 @@ TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
   }
 }
 
+// The source says that QEMU's own migration has completed, and the destination has yet to.
+class CompletedByQemu : public UnheardEnd {
+ protected:
+  void complete(bool in_postcopy, bool was_seen = true) {
+    begin_by_qemu();
+    if (was_seen) start_incoming_qemu();
+    pass();
+    migration("a", "db").set_used_qemus_postcopy(in_postcopy);
+    migration("a", "db").set_outcome(v1::OUTCOME_COMPLETED);
+    pass();
+    hosts_["a"].report.clear_vms();
+    pass();
+  }
+
+  bool is_drained() { return cell_->status("a")->state() == v1::HostStatus::STATE_DRAINED; }
+};
+
+TEST_F(CompletedByQemu, PostcopyIsALossIfTheWaitingQemuGoes) {
+  for (bool fails_over : {false, true}) {
+    complete(/*in_postcopy=*/true);
+    EXPECT_FALSE(is_drained());
+    hosts_["b"].report.clear_vms();
+    if (fails_over) elect();
+    EXPECT_EQ(losses(), 1);
+  }
+}
+
+TEST_F(CompletedByQemu, PostcopyIsNoLossOnceLibvirtdOrQemuSaysThatItHasArrived) {
+  for (int kind = 0; kind < 4; ++kind) {
+    complete(/*in_postcopy=*/true);
+    if (kind & 1) pass(1min);
+    v1::Report& there = hosts_["b"].report;
+    if (kind & 2) there.mutable_vms(0)->set_paused(false);
+    if (!(kind & 2)) there.mutable_facts()->mutable_incoming_qemus()->begin()->second = true;
+    EXPECT_EQ(losses(), 0) << kind;
+    EXPECT_TRUE(is_drained()) << kind;
+  }
+}
+
+TEST_F(CompletedByQemu, TheSourceIsBelievedAfterPrecopyOrIfNoQemuWasSeenToWait) {
+  for (bool in_postcopy : {false, true}) {
+    complete(in_postcopy, /*was_seen=*/!in_postcopy);
+    hosts_["b"].report.clear_vms();
+    EXPECT_EQ(losses(), 0);
+    EXPECT_TRUE(is_drained());
+  }
+}
+
 // A move by hand begins and is lost between two planners.
 TEST_F(Fate, AForgottenMoveIsNotJudgedByAnOldReportOfItsDestination) {
   begin();

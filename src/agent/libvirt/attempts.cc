@@ -41,6 +41,7 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   migration.set_peer(attempt.destination.empty() ? "another host" : attempt.destination);
   migration.set_mover(attempt.is_qemus ? v1::MOVER_QEMU : v1::MOVER_NONE);
   migration.set_mover_reason(printable(attempt.obstacle));
+  migration.set_used_qemus_postcopy(attempt.stage == Stage::kPostcopy);
   migration.set_phase(phase_of(attempt.stage));
   migration.set_outcome(outcome_of(attempt.stage));
   migration.set_reason(attempt.error);
@@ -121,6 +122,7 @@ void Attempts::note(const v1::Migration& attempt) {
     v1::Migration news = attempt;
     news.set_memory_bytes(known->memory_bytes());
     news.set_started_steady_ms(known->started_steady_ms());
+    if (known->used_qemus_postcopy()) news.set_used_qemus_postcopy(true);
     if (google::protobuf::util::MessageDifferencer::Equals(*known, news)) return false;
     *known = std::move(news);
     return true;
