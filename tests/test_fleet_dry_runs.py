@@ -1,7 +1,6 @@
 """A drain's dry run promises only what the drain can do."""
 
 import pytest
-from known import known_issue, the_known_issue
 from libvirt import Cloud
 from rig import wait_until
 from test_libvirt import booted
@@ -31,8 +30,8 @@ def test_a_dry_run_promises_no_domain_that_pageferry_refuses(rig):
     assert refused.returncode == 10 and "is private" in refused.stdout
 
 
-@known_issue("libvirt has no dry run, and the agent cannot know its command's flags")
-def test_nor_one_whose_disk_libvirt_does_not_take_for_shared(rig):
+def test_a_dry_run_only_says_that_a_domain_would_be_tried(rig):
+    """libvirt has no dry run, and the agent cannot know its command's flags."""
     script = 'virsh -c qemu:///system migrate --live --p2p "$PAGEFERRY_VM" qemu+tcp://beta/system'
     settings = {"libvirt.migrate_command": ["sh", "-c", script]}
     operate, alpha, _ = join_a_fleet(rig, cloud := Cloud(rig), **settings)
@@ -41,5 +40,4 @@ def test_nor_one_whose_disk_libvirt_does_not_take_for_shared(rig):
     assert refused.returncode == 10 and "Unsafe migration" in refused.stdout
     said = operate("drain", "alpha", "--dry-run")
     assert "db1" in said.stdout
-    with the_known_issue():
-        assert said.returncode == 13
+    assert "would be tried" in said.stdout and "if every move succeeds" in said.stdout

@@ -11,18 +11,25 @@ from test_libvirt_attempts import join_a_fleet, listed
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
 
-@known_issue("FleetLock cannot say whether a patch was installed")
-def test_a_host_that_crashes_with_its_grant_is_not_patched(rig):
-    plane, a, _, _ = start_fleet(rig, dict(a=[], b=[], c=[]))
+def test_a_host_is_called_patched_only_if_its_kernel_has_changed(rig):
+    plane, a, b, _ = start_fleet(rig, dict(a=[], b=[], c=[]))
     plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 3)
-    await_grant(a)
-    a.host.kill()
-    a.reboot()
-    give_back(a)
-    wait_until(lambda: plane.hosts()["a"]["state"] != "STATE_REBOOTING", "its return", every=0.2)
-    is_unpatched = plane.hosts()["a"]["unpatched"]
-    with the_known_issue():
-        assert is_unpatched
+
+    def crash_with_its_grant(machine, *wrapper):
+        await_grant(machine)
+        machine.host.kill()
+        machine.host.agent_wrapper = list(wrapper)
+        machine.reboot()
+        give_back(machine)
+        wait_until(lambda: plane.hosts()[machine.name]["rebooted"], "its return", every=0.2)
+        rows = [row.split() for row in plane.cli("hosts").stdout.splitlines()]
+        return next(row[-1] for row in rows if row[0] == machine.name)
+
+    assert crash_with_its_grant(a) == "rebooted"
+    assert "1 of 3 hosts rebooted, " in plane.cli("rollout", "status").stdout
+    assert crash_with_its_grant(b, "setarch", "--uname-2.6") == "patched"
+    assert "2 of 3 hosts rebooted (1 patched" in plane.cli("rollout", "status").stdout
+    assert [plane.hosts()[name]["new_kernel"] for name in "abc"] == [False, True, False]
 
 
 @known_issue("nothing ties the destination's QEMU to a move that no planner saw it receive")

@@ -1,6 +1,7 @@
 #include "agent/membership/fleet_member.h"
 
 #include <linux/magic.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include "agent/host/host_facts.h"
@@ -33,6 +34,8 @@ Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name)
     return fail(Error::Kind::kInvalid, "{} holds no boot id; check fleet.boot_id_file",
                 fleet.boot_id_file.native());
   }
+  if (utsname system{}; ::uname(&system) == 0)
+    facts.set_kernel(printable(fmt::format("{} {}", system.release, system.version)));
   facts.set_rack(fleet.rack);
   facts.set_ties_ids_to_vmms(true);
   facts.set_address(

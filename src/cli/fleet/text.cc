@@ -44,13 +44,14 @@ std::string summary_of(const v1::HostStatus& host) {
                      trouble.empty() ? "" : " (" + trouble + ")");
 }
 
-std::string state_of(const v1::Departure& vm) {
+// `pending` is the state of a move that has yet to begin.
+std::string state_of(const v1::Departure& vm, std::string_view pending = "waiting") {
   std::string phase = word_of(v1::Phase_Name(vm.phase()));
   if (!vm.not_hurried().empty())
     return fmt::format("{}, and the deadline cannot hurry it: {}", phase, vm.not_hurried());
   if (vm.phase() != v1::PHASE_UNSPECIFIED) return phase;
   if (vm.to().empty() && !vm.problem().empty()) return "stays: " + vm.problem();
-  if (vm.refusal().empty()) return "waiting";
+  if (vm.refusal().empty()) return std::string(pending);
   return "stays, unless libvirt.migrate_command passes --tls: " + vm.refusal();
 }
 
@@ -58,11 +59,11 @@ bool is_refused(const v1::Departure& vm) { return !vm.refusal().empty(); }
 
 bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.problem().empty(); }
 
-std::string departures_of(const v1::HostStatus& host) {
+std::string departures_of(const v1::HostStatus& host, std::string_view pending = "waiting") {
   if (host.departures().empty()) return "";
   std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "STATE"}};
   for (const v1::Departure& vm : host.departures()) {
-    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm)});
+    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm, pending)});
   }
   return align(rows);
 }
@@ -90,14 +91,15 @@ std::string hold_up_of(const v1::HostStatus& host) {
 std::string headline_of(std::span<const v1::RolloutStatus> cells) {
   std::set<std::string> names;
   std::set<std::string> states;
-  uint64_t hosts = 0, patched = 0, out = 0, held_up = 0, moves = 0, failed = 0;
+  uint64_t hosts = 0, rebooted = 0, patched = 0, out = 0, held_up = 0, moves = 0, failed = 0;
   double left_s = 0;
   for (const v1::RolloutStatus& cell : cells) {
     if (!cell.has_rollout() || cell.rollout().hosts() == 0) continue;
     names.insert(cell.rollout().plan().name());
     states.insert(word_of(v1::Rollout::State_Name(cell.rollout().state())));
     hosts += cell.rollout().hosts();
-    patched += cell.patched();
+    rebooted += cell.patched();
+    patched += cell.new_kernels();
     out += cell.out_size();
     held_up += cell.held_up_size();
     moves += cell.rollout().moves_completed();
@@ -105,9 +107,10 @@ std::string headline_of(std::span<const v1::RolloutStatus> cells) {
     left_s = std::max(left_s, cell.time_left_s());
   }
   if (names.empty()) return "There has been no rollout.\n";
-  std::string line =
-      fmt::format("Rollout {} is {}: {} of {} patched, {} out", fmt::join(names, " and "),
-                  fmt::join(states, " and "), patched, count_of(hosts, "host"), out);
+  std::string line = fmt::format("Rollout {} is {}: {} of {} rebooted", fmt::join(names, " and "),
+                                 fmt::join(states, " and "), rebooted, count_of(hosts, "host"));
+  if (patched > 0) line += fmt::format(" ({} patched with a new kernel)", patched);
+  line += fmt::format(", {} out", out);
   if (held_up > 0) line += fmt::format(", {} held up", held_up);
   line += ", " + count_of(moves, "move");
   if (failed > 0) line += fmt::format(" and {} failed", failed);
@@ -156,6 +159,8 @@ std::string table(const v1::ListHostsResponse& list) {
   if (list.hosts().empty()) return "No host has reported.\n";
   std::vector<Row> rows = {
       {"HOST", "CELL", "RACK", "STATE", "VMS", "FREE 4K", "FREE 2M", "FREE 1G"}};
+  const bool has_reboots = std::ranges::any_of(list.hosts(), &v1::HostStatus::rebooted);
+  if (has_reboots) rows.front().emplace_back("ROLLOUT");
   for (const v1::HostStatus& host : list.hosts()) {
     Row& row = rows.emplace_back(Row{host.name(), host.cell(), host.rack(),
                                      state_of(host) + (host.unpatched() ? ", unpatched" : ""),
@@ -164,6 +169,8 @@ std::string table(const v1::ListHostsResponse& list) {
       auto pool = std::ranges::find(host.free(), page, &v1::Pool::page_bytes);
       row.push_back(pool == host.free().end() ? "-" : format_size(pool->bytes()));
     }
+    if (has_reboots)
+      row.emplace_back(host.new_kernel() ? "patched" : host.rebooted() ? "rebooted" : "-");
   }
   std::string text = align(rows);
   for (const v1::HostStatus& host : list.hosts()) {
@@ -183,7 +190,8 @@ std::string describe(const v1::HostStatus& host) {
 std::string describe_dry_run(const v1::HostStatus& host) {
   return fmt::format("Draining {} would take about {}{}. Nothing has been changed.\n{}{}",
                      host.name(), roughly(host.time_left_s()),
-                     would_leave_vms(host) ? ", and leave VMs behind" : "", departures_of(host),
+                     would_leave_vms(host) ? ", and leave VMs behind" : " if every move succeeds",
+                     departures_of(host, "would be tried"),
                      host.unaccounted().empty() ? "" : "Not listed: " + host.unaccounted() + ".\n");
 }
 
