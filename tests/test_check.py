@@ -7,7 +7,6 @@ import signal
 import socket
 
 import pytest
-from known import known_issue, the_known_issue
 from rig import PROGRAMS, wait_until
 from rig.certificates import Authority
 from rig.host import write_toml
@@ -68,12 +67,11 @@ def test_a_launcher_that_has_failed(rig, a):
     assert "last launch" not in findings(b, "warning")
 
 
-@known_issue("to try a launcher would start a VMM")
 def test_a_launcher_that_has_yet_to_fail(rig):
+    """To try a launcher would start a VMM, so `check` says that it has not."""
     host = rig.host("a", {"launcher.command": ["false"]})
-    told = findings(host) | findings(host, "warning")
-    with the_known_issue():
-        assert any("launch" in name for name in told)
+    verdict = host.cli("check", "--config", host.config_file).stdout.splitlines()[-1]
+    assert "ready" not in verdict and "Only a move tries the launcher" in verdict
 
 
 def test_settings_that_the_agent_has_yet_to_take_up(a):

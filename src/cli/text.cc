@@ -299,6 +299,14 @@ std::string doubt_of_fence(const v1::Vm& vm) {
       vm.fence().local_disk());
 }
 
+std::string hindrance_of(const v1::Vm& domain) {
+  if (!domain.blocker().empty())
+    return fmt::format("QEMU cannot migrate {}: {}", domain.name(), domain.blocker());
+  if (domain.refusal().empty()) return "";
+  return fmt::format("pageferry cannot carry {}: {}. It moves only with --tls", domain.name(),
+                     domain.refusal());
+}
+
 std::string table(const v1::ListVmsResponse& list) {
   std::string doubt =
       list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
@@ -312,8 +320,7 @@ std::string table(const v1::ListVmsResponse& list) {
     }
     rows.push_back(
         {vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()), describe(shapes)});
-    if (!vm.blocker().empty())
-      blocked += fmt::format("QEMU cannot migrate {}: {}\n", vm.name(), vm.blocker());
+    if (std::string hindrance = hindrance_of(vm); !hindrance.empty()) blocked += hindrance + "\n";
     if (vm.has_fence() && !vm.fence().is_there())
       blocked += fmt::format("{} has no fence: {}.\n", vm.name(), vm.fence().why_none());
     if (!vm.fence().local_disk().empty()) blocked += doubt_of_fence(vm) + ".\n";

@@ -26,6 +26,8 @@ std::string faults_of(const v1::Migration& migration);
 std::string forecast_of(const v1::Migration& m);
 std::string throttle_of(const v1::Migration& m);
 std::string lending_of(const v1::Lending& lending);
+// Names a domain and what its QEMU says would keep it from moving. Empty if it says nothing.
+std::string hindrance_of(const v1::Vm& domain);
 std::string seconds(double time);
 // "1 pass", or "2 passes".
 std::string passes(uint32_t count);

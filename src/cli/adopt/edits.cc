@@ -177,6 +177,10 @@ Result<QemuConf> read_qemu_conf(std::string_view text) {
     conf.user = user;
     std::erase_if(conf.user, [](char c) { return c == '"' || c == '\'' || c == '+'; });
   }
+  for (const char* key : {"default_tls_x509_cert_dir", "migrate_tls_x509_cert_dir"}) {
+    if (std::string_view quoted = settings[key]; quoted.size() > 2)
+      conf.migration_certificates = quoted.substr(1, quoted.size() - 2);
+  }
   std::string devices(settings["cgroup_device_acl"]);
   std::ranges::replace(devices, '\'', '"');
   conf.allows_userfaultfd = devices.contains(kDevice);

@@ -17,6 +17,7 @@ std::string without_edits(std::string_view text);
 struct QemuConf {
   std::string user = "libvirt-qemu";  // A name or a number.
   bool allows_userfaultfd = false;
+  std::string migration_certificates = "/etc/pki/qemu";  // The directory that --tls uses.
 };
 Result<QemuConf> read_qemu_conf(std::string_view text);
 // Adds /dev/userfaultfd to cgroup_device_acl, or to libvirt's defaults if that is not set.
