@@ -68,6 +68,7 @@ pageferry_library(agent
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
     membership/foreign_vms.cc
+    membership/packaged_mover.cc
     membership/planner_call.cc
     membership/rival_watch.cc
     membership/uplink.cc

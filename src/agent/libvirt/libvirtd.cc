@@ -269,6 +269,14 @@ Result<bool> ask_if_in_job(const std::filesystem::path& socket, std::string_view
   return !PF_TRY(client.call(Procedure::kGetJobInfo, found)).starts_with(word(kNoJob));
 }
 
+// The test is that of packaging/libvirt/move-domain.
+Result<bool> ask_if_novas(const std::filesystem::path& socket, std::string_view domain) {
+  Client client = PF_TRY(Client::connect(socket, kMoment));
+  std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));
+  return PF_TRY(client.call(Procedure::kGetXml, found + word(0)))
+      .contains("=\"http://openstack.org/xmlns/libvirt/nova/");
+}
+
 Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain) {
   Client client = PF_TRY(Client::connect(socket, kMoment));
   std::string found = PF_TRY(client.call(Procedure::kLookUpByName, text(domain)));

@@ -42,6 +42,9 @@ struct DomainMemory {
 // The same for its memory, with the DIMMs that it has now. This waits only a moment.
 Result<DomainMemory> ask_for_memory(const std::filesystem::path& socket, std::string_view domain);
 
+// Whether the domain has Nova's metadata. This waits only a moment.
+Result<bool> ask_if_novas(const std::filesystem::path& socket, std::string_view domain);
+
 // This waits for a second.
 ownership::DomainState ask_for_state(const std::filesystem::path& socket, std::string_view domain);
 // The same, but it waits only a moment.

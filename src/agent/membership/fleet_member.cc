@@ -8,6 +8,7 @@
 #include "agent/host/processes.h"
 #include "agent/libvirt/domains.h"
 #include "agent/membership/foreign_vms.h"
+#include "agent/membership/packaged_mover.h"
 #include "agent/membership/uplink.h"
 #include "daemon/printable.h"
 #include "net/certs.h"
@@ -98,7 +99,7 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
   v1::HostFacts fixed = PF_TRY(fixed_facts(config, credentials.name));
   auto facts =
       [fixed, &control, booted = time_of_boot(config.fleet.boot_id_file),
-       memory = config.fleet.memory,
+       memory = config.fleet.memory, mover = std::make_shared<PackagedMover>(config.libvirt),
        domains = std::make_shared<Domains>(config.libvirt.run_dir)](std::span<const v1::Vm> vms) {
         v1::HostFacts present = with_pools(fixed, memory.empty() ? memory_for_vms(vms) : memory);
         Result<> complete = control.check_before_a_reboot(vms);
@@ -109,6 +110,8 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
           if (std::optional<bool> has_arrived = domains->has_arrived(vm))
             (*present.mutable_incoming_qemus())[vm.pid()] = *has_arrived;
         }
+        for (uint32_t qemu : mover->refused_among(vms, *domains))
+          present.add_refused_as_novas(qemu);
         present.set_up_s(to_seconds(now() - booted));
         return present;
       };
