@@ -51,7 +51,8 @@ ownership::Transfer transfer_of(const v1::Migration& migration) {
                                                            : kPageferry,
           .outcome = static_cast<Outcome>(migration.outcome()),
           .shut_down = migration.shut_down(),
-          .had_blackout = migration.blackout_ms() > 0 || migration.blackout_is_unknown()};
+          .had_blackout = migration.blackout_ms() > 0 || migration.blackout_is_unknown(),
+          .used_qemus_postcopy = migration.used_qemus_postcopy()};
 }
 
 Result<OrderedMove> OrderedMove::start(std::span<const std::string> command, const v1::Vm& domain,

@@ -20,6 +20,8 @@ Outcome join(const Transfer& transfer, const Order& order) {
   if (is_ours && (told == kNone || told == kLost || transfer.shut_down)) return told;
   // The command may try again, and libvirt may go on with QEMU's own migration.
   if (order.verdict == kNone) return kNone;
+  if (told == kCompleted && transfer.used_qemus_postcopy && order.verdict == kUnknown)
+    return kUnknown;
   if (transfer.shut_down || told == kCompleted) return told;
   if (order.verdict == kFailed && is_a_stay(told)) return is_ours ? told : kFailed;
   bool is_proven = order.verdict == kCompleted && (!is_ours || order.was_never_offered);

@@ -59,6 +59,8 @@ struct Transfer {
   Outcome outcome = Outcome::kNone;
   bool shut_down = false;
   bool had_blackout = false;
+  // QEMU's own postcopy completes once all memory is there, though the guest may never run.
+  bool used_qemus_postcopy = false;
 };
 
 // It has ended before it paused the domain, so what becomes of that is not its doing.

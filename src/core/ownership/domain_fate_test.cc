@@ -56,6 +56,17 @@ void for_all_evidence(auto check) {
 
 bool stays(Outcome outcome) { return outcome == kFailed || outcome == kCancelled; }
 
+TEST(DomainFate, QemusPostcopyIsUnknownIfItsOrderHasFailed) {
+  auto outcome = [](bool in_postcopy, Outcome verdict) {
+    const Transfer sent{
+        .carrier = kQemu, .outcome = kCompleted, .used_qemus_postcopy = in_postcopy};
+    return fate_of({.transfer = sent, .order = Order{verdict}}).outcome;
+  };
+  EXPECT_EQ(outcome(true, kUnknown), kUnknown);
+  EXPECT_EQ(outcome(true, kCompleted), kCompleted);
+  EXPECT_EQ(outcome(false, kUnknown), kCompleted);
+}
+
 TEST(DomainFate, IsCompletedOnlyOnTheDestinationsWord) {
   for_all_evidence([](const DomainEvidence& e) {
     if (fate_of(e).outcome != kCompleted) return;
