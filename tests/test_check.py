@@ -70,8 +70,8 @@ def test_a_launcher_that_has_failed(rig, a):
 def test_a_launcher_that_has_yet_to_fail(rig):
     """To try a launcher would start a VMM, so `check` says that it has not."""
     host = rig.host("a", {"launcher.command": ["false"]})
-    verdict = host.cli("check", "--config", host.config_file).stdout.splitlines()[-1]
-    assert "ready" not in verdict and "Only a move tries the launcher" in verdict
+    said = host.cli("check", "--config", host.config_file).stdout
+    assert "is ready" not in said and "Only a move tries the launcher" in said
 
 
 def test_settings_that_the_agent_has_yet_to_take_up(a):

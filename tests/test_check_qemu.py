@@ -48,7 +48,7 @@ def changed_qemu(rig, old, new):
 
 def test_a_qemu_that_works(check, qemu):
     level, detail, verdict = check(qemu)
-    assert level == "ok" and verdict.startswith("No problem found here. ")
+    assert (level, verdict) == ("ok", "No problem found on this host.")
     assert f"{qemu} is QEMU " in detail
 
 
@@ -64,7 +64,7 @@ def test_one_that_no_vm_can_attach_with(rig, a, check):
 def test_one_without_a_dirty_log(rig, check):
     level, detail, verdict = check(qemu_without(rig, "memory_global_after_dirty_log_sync"))
     assert level == "warning" and "need postcopy" in detail and "does not export" in detail
-    assert verdict.startswith("No problem found here, but not every move of a QEMU VM will work.")
+    assert verdict == "No problem found on this host, but not every move of a QEMU VM will work."
 
 
 @pytest.mark.parametrize("old, new", [("Debian 1:", "Vendor 1:"), ("+deb12", "ubuntu")])

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -27,8 +28,8 @@ def test_check_names_a_domain_whose_move_would_be_refused(rig):
     assert "private" in listed.stdout
 
     def check():
-        done = alpha.agent.cli("check", "--json", "--config", alpha.agent.config_file)
-        said = json.loads(done.stdout)
+        command = alpha.agent.cli_command("check", "--json", "--config", alpha.agent.config_file)
+        said = json.loads(subprocess.run([*alpha.wrapper, *command], stdout=subprocess.PIPE).stdout)
         return said["ready"], {it["name"]: it for it in said["checks"]}
 
     ready, found = check()
