@@ -31,7 +31,7 @@ def copy_of(machine):
 
 
 def split_etcd(rig, hosts="a", by_force=False):
-    """One member is restored or forced to go on alone, and the two others come back with their data."""
+    """One member is restored or forced to go on alone. The two others come back with their data."""
     plane = ControlPlane(rig, [CELL], 3, etcd_folder=rig.truths)
     a, *_ = [Machine(rig, it, CELL, it, plane.addresses(CELL), "64MiB") for it in hosts]
     plane.await_hosts(len(hosts))
