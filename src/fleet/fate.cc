@@ -245,6 +245,9 @@ bool is_domain_safe_by_its_source(const v1::Claim& claim, const Host* from) {
 bool is_safe_by_its_source(const v1::Claim& claim, const Host* from) {
   if (from == nullptr) return false;
   if (is_handed_over_by_its_source(claim, from)) return true;
+  // What a postcopy has left there can never run, though it may be listed so as it exits.
+  const v1::Migration* completed = find_completion(claim, from);
+  if (completed != nullptr && needs_destinations_word(claim, *completed)) return false;
   const Vm* vm = from->present ? find_at(claim, from) : nullptr;
   if (vm == nullptr || !is_in(*vm, claim.from_vmm(), claim.from_pid())) return false;
   auto moves_it_anew = [&](const v1::Migration& m) {

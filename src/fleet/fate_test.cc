@@ -530,6 +530,22 @@ TEST_F(CompletedByQemu, PostcopyIsALossIfTheWaitingQemuGoes) {
   }
 }
 
+// An agent lists a domain as running when neither its QEMU nor libvirtd answers.
+TEST_F(CompletedByQemu, PostcopyIsALossThoughTheSourceListsItsDyingQemuAsRunning) {
+  begin_by_qemu();
+  start_incoming_qemu();
+  pass();
+  migration("a", "db").set_used_qemus_postcopy(true);
+  migration("a", "db").set_outcome(v1::OUTCOME_COMPLETED);
+  hosts_["b"].report.clear_vms();
+  pass();
+  hosts_["a"].report.mutable_vms(0)->set_state(v1::Vm::STATE_RUNNING);
+  hosts_["a"].report.mutable_vms(0)->set_obstacle("it is libvirt's");
+  pass(100ms);
+  hosts_["a"].report.clear_vms();
+  EXPECT_EQ(losses(), 1);
+}
+
 TEST_F(CompletedByQemu, PostcopyIsNoLossOnceLibvirtdOrQemuSaysThatItHasArrived) {
   for (int kind = 0; kind < 4; ++kind) {
     complete(/*in_postcopy=*/true);

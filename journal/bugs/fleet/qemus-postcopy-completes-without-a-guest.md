@@ -15,6 +15,8 @@
 | Wait only for libvirtd's word | A host whose agent may not ask libvirtd would lose every such domain |
 | Wait without a limit while that QEMU is there | A drain would hang without a reason. After 8 s it names the domain, and takes that back if it arrives |
 
-**What stays.** The source is believed if no planner saw the waiting QEMU, if its agent never heard of the postcopy, or if that agent is b1b81e6d's.
+**A hole in the first fix.** The new test still saw "drained" in 1 of 100 crowded runs, whose logs were not kept. An agent lists an exiting QEMU as running when neither that nor libvirtd answers, and the planner took that for a domain that had stayed. A unit test showed this path, and it is closed. A postcopy so short that the agent hears only of its end now counts too.
+
+**What stays.** The source is believed if no planner saw the waiting QEMU, if its agent was down throughout the move, or if that agent is b1b81e6d's.
 
 **Tests.** `test_the_destinations_libvirtd_stalls_as_postcopy_begins`, the suite `CompletedByQemu`, and `DomainFate.QemusPostcopyIsUnknownIfItsOrderHasFailed`.

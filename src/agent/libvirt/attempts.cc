@@ -41,7 +41,6 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   migration.set_peer(attempt.destination.empty() ? "another host" : attempt.destination);
   migration.set_mover(attempt.is_qemus ? v1::MOVER_QEMU : v1::MOVER_NONE);
   migration.set_mover_reason(printable(attempt.obstacle));
-  migration.set_used_qemus_postcopy(attempt.stage == Stage::kPostcopy);
   migration.set_phase(phase_of(attempt.stage));
   migration.set_outcome(outcome_of(attempt.stage));
   migration.set_reason(attempt.error);
@@ -95,9 +94,17 @@ void Attempts::note(const vmm::Facts& facts, uint64_t memory_bytes) {
       return one.id() == id && one.vm() == facts.vm &&
              (one.phase() == v1::PHASE_POSTCOPY || one.outcome() == v1::OUTCOME_COMPLETED);
     };
-    if (attempt.stage == vmm::Attempt::Stage::kMoved && std::ranges::none_of(all(), is_confirmed))
+    // A short postcopy may have come and gone between two packets.
+    auto was_copying = [&, id = to_string(MigrationId{attempt.id})](const v1::Migration& one) {
+      return one.id() == id && one.vm() == facts.vm && one.phase() == v1::PHASE_PRECOPY;
+    };
+    const bool is_moved = attempt.stage == vmm::Attempt::Stage::kMoved;
+    const bool used_postcopy = attempt.stage == vmm::Attempt::Stage::kPostcopy ||
+                               (is_moved && std::ranges::any_of(all(), was_copying));
+    if (is_moved && std::ranges::none_of(all(), is_confirmed))
       attempt.stage = vmm::Attempt::Stage::kSent;
     v1::Migration migration = describe(attempt);
+    migration.set_used_qemus_postcopy(used_postcopy);
     migration.set_vm(facts.vm);
     migration.set_memory_bytes(memory_bytes);
     ids.push_back(migration.id());

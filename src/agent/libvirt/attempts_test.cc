@@ -67,6 +67,18 @@ TEST(Attempts, EndAsUnknownOnceTheirQemuHasGone) {
             (std::vector{v1::OUTCOME_UNSPECIFIED, v1::OUTCOME_UNKNOWN, v1::OUTCOME_UNKNOWN}));
 }
 
+TEST(Attempts, CountAsPostcopyUnlessTheEndOfPrecopyWasHeard) {
+  for (Stage heard : {Stage::kCopying, Stage::kPostcopy, Stage::kSent}) {
+    ScratchDir dir;
+    Attempts attempts(dir / "kept.attempts");
+    for (Stage stage : {heard, Stage::kMoved, Stage::kMoved})
+      attempts.note(told("db", 1, stage), 0);
+    attempts.note_arrival("db");
+    EXPECT_EQ(attempts.all().at(0).outcome(), v1::OUTCOME_COMPLETED);
+    EXPECT_EQ(attempts.all().at(0).used_qemus_postcopy(), heard != Stage::kSent);
+  }
+}
+
 TEST(Attempts, OfOneDomainDoNotPushOthersOut) {
   ScratchDir dir;
   Attempts attempts(dir / "kept.attempts");
