@@ -113,6 +113,18 @@ def test_a_ceph_that_hangs_holds_up_neither_the_guest_nor_its_monitor(rig, a, ce
     vm.await_counting()
 
 
+def test_a_move_that_begins_while_ceph_hangs_leaves_the_guest_running(rig, a, b, ceph, rbd_qemu):
+    (vm := Counting(rig, a, rbd_qemu, *ceph.drive("disk"))).await_counting()
+    there = Counting(rig, b, rbd_qemu, *ceph.drive("disk"), incoming=True)
+    ceph.osd.signal(signal.SIGSTOP)
+    number = a.migrate("db1", b).id
+    assert not happens(lambda: vm.status() != "running", 3)
+    vm.await_counting()
+    ceph.osd.signal(signal.SIGCONT)
+    assert a.wait(number).outcome == "completed"
+    there.await_counting()
+
+
 @BOTH_WAYS
 def test_a_vm_moves_to_the_last_release_and_back(rig, ceph, programs, ages):
     """That release keeps no mark in RBD."""

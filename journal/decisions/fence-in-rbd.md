@@ -10,7 +10,7 @@ RBD's exclusive lock does not help: librbd hands it to whoever asks. A directory
 | --- | --- |
 | A RADOS lock with a duration, renewed every 2 s | The first plan. Tried by hand, lock, read, write and unlock took 0.6 ms on loopback. Not built: it is a replicated write for each disk every 2 s, the lease would depend on a thread that also needs QEMU's big lock, and a boot cannot tell a live holder from a dead one without waiting |
 | A counter in the record, which the holder raises | Not built. It has the same writes, and an evacuation an hour later would still have to wait for one lease, or trust the hosts' clocks |
-| **librbd's own watch** | No write while the VM runs, no clock, and no thread of ours. One notification tells whether the holder answers, is silent or has gone. It is the test by which librbd breaks its own lock, so a boot after a crash waits no longer than its first write would on an image with that lock |
+| **librbd's own watch** | No write while the VM runs, no clock, and no thread of ours. One notification tells whether the holder answers, is silent or has gone. It is the test by which librbd breaks its own lock, so a boot after a crash waits no longer than its first write would on an image with that lock: 28.6 s after `kill -9`, against 30.0 s for the first write of a QEMU without pageferry |
 
 A boot that runs the VM after a lease has ended blocklists the old client, so that the old copy's queued writes never land. A boot that only took the lock puts the old holder back.
 
@@ -28,6 +28,7 @@ A blocklisted handle cannot read the mark, so the old guest would run on with a 
 
 ## What would have frozen a guest
 - The renewal asked `query-block` every 2 s for each image that we lock. Where RBD's node is the top one, QEMU reads the image to answer, under its big lock. The `rbd_close` hook now tells of an unplugged image.
+- The survey of disks at the start of a move asked QEMU to describe each storage node, only to learn its name. That has the same read, so with the OSD stopped the guest froze as its move began. The name now comes from the node itself.
 - librados blocks its caller, so a thread of its own makes each call. A renewal reads the record outside the fence's mutex, and a stop lets go in the background.
 
 ## Cost
@@ -42,6 +43,8 @@ That is 12 moves each, in turn, on four shared cores that also ran Ceph, with on
 
 ## What is left
 - A boot beside a stopped guest wins, as with the directory, since QEMU's own migration needs the lock while its source lives.
+- Where RBD's node is the top one, with no `raw` above it, each `query-block` still reads the image. A move or a `cont` then waits for a Ceph that hangs, with QEMU's big lock.
+- A full pool was tried only on a fake.
 - The last release writes no mark there. A VM that it runs is not fenced, and one that comes from it is listed as unfenced until its next move.
 
 **Tests:** [test_fence_on_rbd.py](../../tests/test_fence_on_rbd.py) and [test_libvirt_on_rbd.py](../../tests/test_libvirt_on_rbd.py), on Ceph 16 with `profile rbd` rights, and [rbd_mark_test.cc](../../src/vmm/fence/rbd_mark_test.cc).

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <span>
+#include <string_view>
 
 namespace pageferry::qemu::block_layer {
 
@@ -14,6 +15,13 @@ Driver* find_driver_in(BlockDriverState* node, void* functions) {
   std::span words(reinterpret_cast<void**>(node), 3);  // Only flags come before it.
   auto found = std::ranges::find(words, functions);
   return found != words.end() ? reinterpret_cast<Driver*>(&*found) : nullptr;
+}
+
+const char* find_options_in(BlockDriverState* node) {
+  constexpr size_t kMostBytesToName = 128;
+  const std::string_view start(reinterpret_cast<const char*>(node), kMostBytesToName);
+  const size_t at = start.find(R"(json:{")");
+  return at != std::string_view::npos ? &start[at] : nullptr;
 }
 
 std::vector<BdrvChild*> parts_beside(BdrvChild* primary) {

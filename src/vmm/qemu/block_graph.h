@@ -31,6 +31,10 @@ struct Driver {
 // Null unless the node has those functions.
 Driver* find_driver_in(BlockDriverState* node, void* functions);
 
+// The node's name if that is a list of options, and otherwise null. Call bdrv_refresh_filename()
+// first.
+const char* find_options_in(BlockDriverState* node);
+
 // The other children of the same parent that hold bytes of its image, such as a qcow2's data file.
 // A backing image is not among them.
 std::vector<BdrvChild*> parts_beside(BdrvChild* primary);

@@ -54,6 +54,7 @@ struct Functions {
   bool (*is_scsi_generic)(BlockDriverState*) = link("bdrv_is_sg");
   BlockDeviceInfo* (*info)(BlockBackend*, BlockDriverState*, bool flat,
                            QemuError**) = link("bdrv_block_device_info");
+  void (*refresh_name)(BlockDriverState*) = link("bdrv_refresh_filename");
   void (*free_info)(BlockDeviceInfo*) = link("qapi_free_BlockDeviceInfo");
   void* (*context)(BlockDriverState*) = link("bdrv_get_aio_context");
   void* (*main_context)() = link("qemu_get_aio_context");
@@ -143,6 +144,11 @@ std::string file_of(BlockDriverState* node) {
   node = storage_of(node);
   // With nothing below it, QEMU would crash as it looks for the name.
   if (std::ranges::count(kFiltersOfJobs, driver_of(node)) != 0) return qemu().node_name(node);
+  // To describe an RBD node QEMU reads the image, and would keep the big lock while Ceph hangs.
+  if (driver_of(node) == "rbd") {
+    qemu().refresh_name(node);
+    if (const char* options = find_options_in(node)) return options;
+  }
   std::unique_ptr<BlockDeviceInfo, decltype(Functions::free_info)> info(
       qemu().info(nullptr, node, /*flat=*/true, nullptr), qemu().free_info);
   return info ? info->file : qemu().node_name(node);
