@@ -16,6 +16,8 @@ An image had been writable in 30 VMs of other names, one after another. The next
 | To drop all entries of the quietest VM at once | The mark would not be full, and every reader takes a gap in such a mark for a removed mark |
 | To drop stale states before any other VM's entry | Beside 30 VMs that have gone, the boot that makes a state stale would drop it in the same write, and the state would run |
 
+**The opposite fault,** found while reading for this one, and shown on b1b81e6d too. A source went on after QEMU's own migration, which made the arrival stale but added no entry. One write by another VM then dropped the arrival's entry from the full mark. Its holder found no later one, and ran. So a run that makes another copy stale now always adds an entry, in the write that it makes anyway.
+
 **What is left.** b1b81e6d's library still drops by its own rule when it writes. A VM that has been crowded out has no fence on that image until its next start or pause.
 
 **Tests.** [crowded_mark_test.cc](../../../src/vmm/fence/crowded_mark_test.cc), whose last draws 2,400 steps for 1 to 40 VMs and checks every owner after each.

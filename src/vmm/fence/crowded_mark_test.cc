@@ -109,6 +109,17 @@ TEST_F(CrowdedMarkTest, SnapshotsOfAStoppedGuestDoNotMakeItStale) {
   EXPECT_THAT(refusal(stopped->check()), HasSubstr("is stale"));
 }
 
+TEST_F(CrowdedMarkTest, AnArrivalStaysStaleWhenAnotherVmDropsItsEntry) {
+  boot_others(40);
+  Vmm source = boot("db"), arrived = vmm("db");
+  source->handle_stop();
+  arrived->handle_arrival();
+  ASSERT_TRUE(source->start());
+  source.reset();
+  boot_others(1);
+  EXPECT_THAT(refusal(arrived->start()), HasSubstr("is stale"));
+}
+
 TEST_F(CrowdedMarkTest, ASavedFileIsRefusedAfterAnyNumberOfMoves) {
   Vmm owner = boot("db");
   owner->handle_stop();

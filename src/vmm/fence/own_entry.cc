@@ -45,7 +45,7 @@ const Mark::Entry* OwnEntry::find_in(const Mark& mark) const {
 
 bool OwnEntry::has_rival(const Mark& mark) const {
   Mark after_a_run = mark;
-  make_others_stale(after_a_run);
+  after_a_run.make_stale_but(vm_, copy_.digest == 0 ? copy_.number : 0);
   return after_a_run != mark;
 }
 
@@ -70,23 +70,23 @@ void OwnEntry::note_save(Mark& mark, uint64_t digest) {
   mark.note_time_of_save(vm_, unix_ms_now());
 }
 
+// A copy whose stale entry has been dropped knows of a run only by a later entry. So a run that
+// makes another copy stale always adds one.
 void OwnEntry::note_run(Mark& mark) {
-  if (copy_.digest == Copy::kOpenedDisks || (copy_.digest != 0 && !is_in(mark)))
+  const bool is_new_here = !is_in(mark);
+  if (!is_new_here && copy_.digest == 0 && !has_rival(mark)) return;
+  if (is_new_here || copy_.digest == Copy::kOpenedDisks)
     mark.note_time_of_entry(vm_, unix_ms_now());
   // Its source may keep no fence, and can still send the same state elsewhere.
   if (copy_.digest != 0)
     mark.note(vm_, {copy_.number != 0 ? copy_.number : draw_number(mark, move_.id), copy_.digest});
-  make_others_stale(mark);
-  copy_.digest != 0 ? add(mark, 0, move_.resuming_attempt) : note_pause(mark);
+  mark.make_stale_but(vm_, 0);
+  add(mark, 0, copy_.digest != 0 ? move_.resuming_attempt : 0);
 }
 
 void OwnEntry::replace_if_dropped(Mark& mark) {
   if (first_named_in_ && !is_in(mark) && mark.find(vm_, {.number = drawn_}) == nullptr)
     add(mark, copy_.digest);
-}
-
-void OwnEntry::make_others_stale(Mark& mark) const {
-  mark.make_stale_but(vm_, copy_.digest == 0 ? copy_.number : 0);
 }
 
 // A VMM's sandbox may deny random numbers, and the time does nearly as well.

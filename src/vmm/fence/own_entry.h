@@ -49,7 +49,6 @@ class OwnEntry {
   void replace_if_dropped(Mark& mark);
 
  private:
-  void make_others_stale(Mark& mark) const;
   const Mark::Entry* find_in(const Mark& mark) const;
   uint64_t draw_number(const Mark& mark, uint64_t id) const;
   void add(Mark& mark, uint64_t digest, uint64_t id = 0);
