@@ -1,11 +1,18 @@
 """What the tests of the fence share."""
 
 import contextlib
+import fcntl
+import os
+import re
+import struct
+from pathlib import Path
 
 from counting import Counting
 from relay import Relay
-from rig import wait_until
+from rig import procfs, wait_until
 from wire import Stage
+
+RESERVED_BYTES = range((1 << 62) - 3 - (1 << 32), (1 << 62) - 2)
 
 
 def end(vmm):
@@ -21,6 +28,34 @@ def why_no_fence(host, name):
     return wait_until(answer, "the VMM's answer").why_none
 
 
+def _unlock(descriptor):
+    with open(procfs.borrow(descriptor)) as file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_UNLCK, 0, 0, 0, 0))
+
+
+def drop_lock(vmm, path):
+    """As a server that restarts does."""
+    for link in procfs.descriptors(vmm.process.pid, str(path)):
+        _unlock(link)
+
+
+def drop_reservations(pid=None):
+    """Has the storage drop the reservations of that process, or this test's, and of all below it,
+    as a server that restarts does. A boot then gets into a move's pause."""
+    pid = pid or os.getpid()
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
+        for info in filter(_holds_a_reservation, Path(f"/proc/{pid}/fdinfo").iterdir()):
+            _unlock(info)
+        for child in procfs.children(pid):
+            drop_reservations(child)
+
+
+def _holds_a_reservation(info):
+    with contextlib.suppress(FileNotFoundError):
+        lock = re.search(r"^lock:.* READ .* (\d+) \d+$", info.read_text(), re.MULTILINE)
+        return lock and int(lock[1]) in RESERVED_BYTES
+
+
 def refusal_of_a_boot(rig, host, qemu, *options):
     """Starts a QEMU that has to exit before its guest runs, and returns what it said."""
     with contextlib.suppress(AssertionError):  # Counting has found that it exited.
@@ -30,12 +65,14 @@ def refusal_of_a_boot(rig, host, qemu, *options):
 
 
 @contextlib.contextmanager
-def loaded(rig, a, b, qemu, options, there=None):
+def loaded(rig, a, b, qemu, options, there=None, is_stopped=False):
     """Yields both QEMUs and the move, whose source has not heard that all is at the destination."""
     leaving, arriving = Counting(rig, a, qemu, *options), Counting(
         rig, b, qemu, *(there or options), incoming=True
     )
     leaving.await_counting()
+    if is_stopped:
+        leaving.monitor.execute("stop")
     with contextlib.closing(Relay(a, b)) as relay:
         relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
         move = a.migrate("db1", relay, precopy_passes=1).id

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from boots import assert_no_boot, boot, boot_on_an_operators_word, hidden
 from counting import Counting
+from fenced import drop_reservations
 from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from relay import Relay, nothing
@@ -424,6 +425,8 @@ def test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move(rig, monkey
         relay.let_hear(source=Stage.COPYING)
         move = b.migrate(trip.vm.name, relay, 1).id
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the load")
+        assert_no_boot(rig, trip, a, "has it stopped or paused")
+        drop_reservations()
         assert_no_boot(rig, trip, a, "no agent is here")
         relay.release()
         assert c.wait(move).outcome == "completed"

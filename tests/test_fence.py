@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 from fake_vmm import FakeVmm
+from fenced import drop_reservations, end, why_no_fence
 from fleets import happens
 from released import taken_from
 from rig import RigError, wait_until
@@ -41,12 +42,8 @@ def storage(request, rig, monkeypatch):
     return folder
 
 
-def end(vmm):
-    vmm.process.kill()
-    vmm.process.wait()
-
-
 def boot(rig, move, host):
+    drop_reservations()
     return rig.vm(SMALL, name=move.vm.name).boot(host)
 
 
@@ -67,14 +64,6 @@ def moved(vm, source, to):
     assert_healthy(there)
     wait_until(lambda: not source.vms(), "the source's VMM to exit")
     return there
-
-
-def why_no_fence(host, name):
-    def answer():
-        fence = host.vms()[name].fence
-        return fence if fence.is_there or fence.why_none else None
-
-    return wait_until(answer, "the VMM's answer").why_none
 
 
 @pytest.mark.parametrize("then", ["runs on", "stops"])

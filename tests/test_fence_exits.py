@@ -88,7 +88,8 @@ ENDLESS_STREAM = {"device": "virtio0", "speed": 1}
 
 def overlay(rig):
     base, top = create(rig.directory / "base"), rig.directory / "top"
-    subprocess.run(["qemu-io", "-cwrite -q 0 1M", base], check=True)
+    # A stop wakes a job for one more chunk of 512 KiB, whatever its speed.
+    subprocess.run(["qemu-io", "-ctruncate 8M", "-cwrite -q 0 8M", base], check=True)
     subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fqcow2", "-b", base, top], check=True)
     return top
 

@@ -1,6 +1,5 @@
 """The fence beside other locks on its files, and other VMs on its images."""
 
-import ctypes
 import fcntl
 import os
 import signal
@@ -9,6 +8,7 @@ import struct
 import pytest
 import test_fence
 from counting import Counting
+from fenced import drop_lock, drop_reservations
 from fleets import happens
 from known import known_issue, the_known_issue
 from rig import RigError, procfs, wait_until
@@ -23,7 +23,6 @@ from wire import Stage
 
 pytestmark = pytest.mark.heavy
 storage = test_fence.storage
-PIDFD_GETFD = 438
 
 
 def is_refused(start):
@@ -167,6 +166,7 @@ def test_vms_that_share_an_image_do_not_undo_each_others_marks(rig, a, b, monkey
         switch.touch()
         partners_move = d.migrate("partner", c, 1).id
         await_hang(switch)
+        drop_reservations()
         fresh = rig.vm(SMALL, name=move.vm.name).spawn(c)
         assert not happens(lambda: fresh.events("ready"), 1), "it has not waited for its turn"
         switch.unlink()
@@ -204,16 +204,6 @@ def test_a_lock_that_passes_fails_no_load(rig, storage, a, b):
             a.wait(move.id, lambda now: move.arriving.events("loaded") or now.reason)
         assert move.arriving.events("loaded")
         move.assert_moves()
-
-
-def drop_lock(vmm, path):
-    """As a server that restarts does."""
-    process = os.pidfd_open(vmm.process.pid)
-    for link in procfs.descriptors(vmm.process.pid, str(path)):
-        number = int(os.path.basename(link))
-        with open(ctypes.CDLL(None).syscall(PIDFD_GETFD, process, number, 0)) as file:
-            lock_all(file, fcntl.F_UNLCK)
-    os.close(process)
 
 
 def await_lock(path):

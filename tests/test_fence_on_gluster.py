@@ -5,6 +5,7 @@ import fcntl
 
 import pytest
 from counting import Counting
+from fenced import drop_lock
 from gluster import Gluster
 from qemu.versions import QEMU
 from relay import Relay
@@ -62,13 +63,14 @@ def test_a_boot_on_a_host_that_has_cached_the_mark_makes_the_paused_copy_stale(r
     vm = rig.vm(SMALL)
     end(rig.vm(SMALL, name=vm.name).boot(c))
     wait_until(lambda: not c.vms() and not is_locked(a.fence / vm.name), "the VM to end")
-    vm.boot(a)
+    leaving = vm.boot(a)
     arriving = vm.expect(b)
     (c.fence / vm.name).read_bytes()
     with contextlib.closing(Relay(a, b)) as relay:
         relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
         move = a.migrate(vm.name, relay, precopy_passes=1).id
         arriving.wait("loaded")
+        drop_lock(leaving, f"/a/{vm.name}")  # Its reservation.
         end(rig.vm(SMALL, name=vm.name).boot(c))
         relay.release()
         b.wait(move, lambda now: arriving.events("resumed") or "is stale" in now.waiting_for)

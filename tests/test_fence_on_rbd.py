@@ -52,10 +52,16 @@ def test_a_vm_that_has_moved_boots_nowhere_else_until_it_ends(rig, a, b, ceph, r
 
 
 @pytest.mark.parametrize("copy", ["source", "destination"])
-def test_no_copy_of_a_move_runs_after_a_boot_on_a_third_host(rig, a, b, ceph, copy):
+def test_no_copy_of_a_move_runs_after_a_boot_on_a_third_host(rig, a, b, copy):
+    """The boot gets in only once the source has been silent for its lease."""
+    (ceph := Ceph(rig, watch_timeout_s=5)).create_image("disk")
     with loaded(rig, a, b, QEMU, ceph.drive("disk")) as (leaving, arriving, number, relay):
-        (fresh := Counting(rig, rig.host("c"), QEMU, *ceph.drive("disk"))).await_counting()
+        said = refusal_of_a_boot(rig, c := rig.host("c"), QEMU, *ceph.drive("disk"))
+        assert "has it stopped or paused" in said
+        leaving.process.signal(signal.SIGSTOP)
+        (fresh := Counting(rig, c, QEMU, *ceph.drive("disk"))).await_counting()
         shut_down(fresh)
+        leaving.process.signal(signal.SIGCONT)
         stale = leaving if copy == "source" else arriving
         before = stale.count()
         a.cli("cancel", number) if copy == "source" else relay.release()

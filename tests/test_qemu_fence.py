@@ -1,22 +1,20 @@
 """The fence under QEMU and libvirt, where it needs no setting if the images are shared."""
 
-import contextlib
 import os
 import signal
 import subprocess
 
 import pytest
 from counting import Counting
+from fenced import drop_reservations, loaded
 from fleets import happens
 from known import known_issue, the_known_issue
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
-from relay import Relay
 from released import taken_from
 from rig import RigError, wait_until
 from test_fence import ATTRIBUTE, end, locked, why_no_fence
 from test_libvirt import booted, held_at_the_offer, moved
-from wire import Stage
 
 pytestmark = pytest.mark.heavy
 
@@ -31,22 +29,8 @@ def fenced(request, rig, disk, monkeypatch):
     return []
 
 
-@contextlib.contextmanager
-def loaded(rig, a, b, qemu, options, there=None):
-    """Yields both QEMUs and the move, whose source has not heard that all is at the destination."""
-    leaving, arriving = Counting(rig, a, qemu, *options), Counting(
-        rig, b, qemu, *(there or options), incoming=True
-    )
-    leaving.await_counting()
-    with contextlib.closing(Relay(a, b)) as relay:
-        relay.let_hear(source=Stage.COPYING, destination=Stage.PAUSED)
-        move = a.migrate("db1", relay, precopy_passes=1).id
-        wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
-        a.wait(move, lambda now: now.remaining_bytes == 0)
-        yield leaving, arriving, move, relay
-
-
 def boot_and_shut_down(rig, qemu, options):
+    drop_reservations()
     fresh = Counting(rig, rig.host("c"), qemu, *options)
     fresh.await_counting()
     fresh.process.signal(15)
@@ -103,6 +87,7 @@ def test_a_disk_that_is_plugged_in_is_marked_once_the_guest_runs(rig, a, b, disk
 
 def test_a_qemu_that_never_started_the_vm_makes_nothing_stale(rig, a, b, qemu, fenced):
     with loaded(rig, a, b, qemu, fenced) as (_, arriving, move, relay):
+        drop_reservations()
         end(Counting(rig, rig.host("c"), qemu, *fenced, "-S"))
         relay.release()
         assert b.wait(move).outcome == "completed"
@@ -236,6 +221,7 @@ def test_an_offered_domain_does_not_run_after_a_boot_on_a_third_host(rig):
     move = held_at_the_offer(domain, alpha, beta, "--suspend")
     wait_until(lambda: '"status":"completed"' in move.dialogue(alpha), "libvirt to go on")
     gamma.agent.kill()
+    drop_reservations(alpha.qemu("db1"))
     gamma.virsh("create", domain.xml())
     gamma.virsh("destroy", "db1")
     beta.signal_libvirtd(signal.SIGCONT)

@@ -28,6 +28,11 @@ byte locker = NOBODY;
 byte numbers[ENTRIES], digests[ENTRIES], old_numbers[ENTRIES], old_digests[ENTRIES];
 bool stale[ENTRIES], old_stale[ENTRIES];
 bool is_lent; /* The entry Copy::kLentLock is fresh. */
+/*
+ * A bit for each source that lives, and whose VM has not run since its pause. With -DFAILING there
+ * are none, as if the storage had dropped them or the sources were of the last release.
+ */
+byte reservations;
 
 /* The truth. Copies 0 to VMMS - 1 are in the VMMs, and the others are the saved states. */
 byte draws, states, runners;
@@ -42,6 +47,12 @@ hidden byte i, at;
 #define for_each(count, statement) i = 0; do :: i < count -> statement; i++ :: else -> break od
 #define set_for_others(truth) for_each(VMMS + states, truth[i] = truth[i] || i != _pid)
 #define give_others_up() set_for_others(is_given_up); is_given_up[_pid] = false
+#define end_reservation() reservations = reservations & ~(1 << _pid)
+#ifdef BUG_BOOT_IGNORES_RESERVATION
+#define may_boot true
+#else
+#define may_boot (reservations == 0)
+#endif
 #define unlock() locker = (locker == _pid -> NOBODY : locker)
 #ifdef BUG_MARK_WITHOUT_LOCK
 #define may_lock true
@@ -137,14 +148,15 @@ active [VMMS] proctype vmm() {
   mtype step = dead;
   byte number, digest, last_serial;
   bool is_stale, is_pushed_out, is_boot;
+  bool is_new; /* Fence::is_booting_. */
 
 end:
   do
   :: d_step { step != dead ->
-       runners = runners - (step == running); step = dead; unlock();
+       runners = runners - (step == running); step = dead; unlock(); end_reservation(); is_new = false;
        number = 0; digest = 0; last_serial = 0;
        is_stale = false; is_pushed_out = false; is_boot = false }
-  :: d_step { step == dead -> step = stopped; is_boot = true }
+  :: d_step { step == dead -> step = stopped; is_boot = true; is_new = true }
   :: load(0)
   :: load(1)
   :: load(2)
@@ -155,7 +167,11 @@ end:
   /* Fence::take, and let_go(). A step at which the storage fails is not taken. */
   :: d_step { step == stopped && may_lock ->
        follow();
-       if :: !is_stale && (at < ENTRIES || !is_lent) -> locker = _pid; step = taken :: else fi }
+       if
+       :: !is_stale && (at < ENTRIES || !is_lent) && (!is_new || may_boot) ->
+          locker = _pid; step = taken
+       :: else
+       fi }
   :: d_step { step == taken -> step = stopped; unlock() }
 
   /* Fence::handle_opening. What a boot has read of the disks is a copy like any other. */
@@ -192,6 +208,7 @@ end:
        :: is_boot -> step = noted
 #endif
        :: !is_stale ->
+          assert(!is_new || reservations == 0); is_new = false; reservations = 0;
           give_others_up(); make_others_stale(); is_lent = false; step = noted;
 #ifdef BUG_ENTRY_IS_ADDED_AT_STOP
           number = 0; digest = 0; last_serial = 0
@@ -216,10 +233,14 @@ end:
        is_stale = false;
 #endif
        if
-       :: !is_stale -> note_pause(); runners = runners - (step == running); step = pausing; unlock()
+       :: !is_stale ->
+          note_pause(); runners = runners - (step == running); step = pausing; unlock();
+          is_new = false; reservations = reservations | (!is_failing << _pid)
        :: else
        fi }
   :: d_step { step == pausing -> step = stopped }
+  /* Fence::handle_ending. */
+  :: d_step { step == stopped && (reservations & 1 << _pid) != 0 -> end_reservation() }
 
   /* Fence::handle_saved. */
   :: d_step { step == pausing && may_lock && states < STATES ->

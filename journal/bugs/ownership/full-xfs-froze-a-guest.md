@@ -15,7 +15,7 @@ With a preallocated image on a full XFS, `virsh migrate` by QEMU's own migration
 | Removing it | `ENOSPC`, so the documented way out did not work either |
 | Setting the file's times, and taking locks | Work |
 
-**Fix.** A QEMU whose image can be opened and locked, but takes no new mark, goes on. It keeps the VM's lock while it runs, and the thread that renews the lock writes the mark once there is room.
+**Fix.** A QEMU whose image can be opened and locked, but takes no new mark, goes on. It keeps the VM's lock while it runs, and the thread that renews the lock writes the mark once there is room. Until then it touches the image, which [a paused copy notices](writer-leaves-no-mark.md) if the run has lasted 2 s.
 A boot is still refused where the missing write could leave another copy fresh: beside a fresh saved state, or on an image that QEMU does not lock. `cont` now rehearses the writes that the start needs, so it fails where it used to hang.
 
 **Weighed, and not built.** Blocks kept past the image's end and freed on demand: a neighbour that is waiting for room takes them first, and it changes the user's file.

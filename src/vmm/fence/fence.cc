@@ -131,9 +131,11 @@ Result<> Fence::take_to_boot() {
   }
   for (;; std::this_thread::sleep_for(kPatienceForHolder)) {
     PF_TRY(take());
-    if (!has_met_new_holder()) return {};
+    if (!has_met_new_holder()) break;
     let_go();
   }
+  ScopedLock lock(mutex_);
+  return check_none_reserved();
 }
 
 // The lower half of a pause's number is its move's, and so the same at each place.
@@ -141,6 +143,8 @@ bool Fence::has_met_new_holder() {
   ScopedLock lock(mutex_);
   const size_t known = met_holders_.size();
   for (const Place& place : places_) {
+    // A source whose VM has run elsewhere ends its reservation at its next renewal.
+    if (place.file->is_open() && place.file->is_reserved(vm_)) met_holders_.insert(0);
     if (const Mark::Entry* pause = place.last_seen.find_pause(vm_))
       met_holders_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
     // QEMU's own locks on an image are never taken again.
@@ -163,14 +167,7 @@ Result<> Fence::take_image(const std::string& image) {
 Result<> Fence::take_to_open(const std::string& image) {
   is_booting_ = true;
   if (!image.empty()) PF_TRY(take_image(image));
-  PF_TRY(take_to_boot());
-  ScopedLock lock(mutex_);
-  auto is_reserved = [this](const Place& place) { return place.file->is_reserved(vm_); };
-  if (std::ranges::none_of(places_, is_reserved)) return {};
-  return fail(kRefused,
-              "{} would run twice: another VMM has it stopped or paused, and to open its images "
-              "would damage them. End that VMM first",
-              name_);
+  return take_to_boot();
 }
 
 void Fence::probe() {
@@ -207,10 +204,13 @@ Result<> Fence::begin_pause() {
   is_source_ = true;
   const bool runs = state_ != State::kStopped;
   Result<> noted = at_each_place([&](Place& place) -> Result<> {
-    if (runs) PF_TRY(note_run_at(place));
-    return note_pause_at(place);
+    Result<> written = runs ? note_run_at(place) : Result<>();
+    if (written) written = note_pause_at(place);
+    place.is_exclusive = place.file->is_open() && place.file->is_guarded_by_qemu();
+    return written;
   });
   is_pausing_ = runs && noted;
+  is_leaving_ = noted.has_value();
   unlock_unheld();
   return noted;
 }
@@ -223,6 +223,7 @@ Result<> Fence::handle_saved(std::span<const std::byte> state) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       place.entry.note_save(mark, digest);
       if (below && place.file->kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
+      note_time_at(place, mark, digest);
     });
   });
   if (noted) {
@@ -243,6 +244,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   for (Place& place : places_) {
     place.entry = OwnEntry(vm_, place.entry.whole_lock());
     place.entry.set_digest(digest);
+    place.watches_for_writes = true;
   }
   // A load that fails is not tried again, and the lock matters only at the start.
   Result<> seen = at_each_place([this](Place& place) {
@@ -317,6 +319,7 @@ Result<> Fence::rehearse_start() {
   Result<> rehearsed = at_each_place([this](Place& place) {
     return place.entry.has_rival(place.last_seen) ? take_at(place) : Result<>();
   });
+  if (rehearsed && is_booting_) rehearsed = check_none_reserved();
   unlock_unheld();
   return rehearsed;
 }
@@ -367,7 +370,12 @@ bool Fence::is_taken() {
 
 Result<> Fence::start() {
   ScopedLock lock(mutex_);
+  const bool is_new_boot = is_booting_ && state_ == State::kStopped;
   Result<> started = take_all();
+  if (started && is_new_boot) {
+    started = check_none_reserved();
+    if (!started) state_ = State::kStopped;
+  }
   if (started) started = note_run();
   unlock_unheld();
   return started;
@@ -380,6 +388,10 @@ void Fence::handle_start() {
     unlock_unheld();
     if (is_over) return;
   }
+}
+
+void Fence::handle_ending() {
+  if (is_leaving_.exchange(false)) update_reservations();
 }
 
 void Fence::handle_boot() {
@@ -395,13 +407,10 @@ void Fence::handle_arrival() {
   name_copy_where_missing();
 }
 
+// A host whose fence fails must still be able to save its guests.
 void Fence::note_stream(std::span<const std::byte> name) {
   ScopedLock lock(mutex_);
-  add_stream(stream_ = digest_of(name));
-}
-
-// A host whose fence fails must still be able to save its guests.
-void Fence::add_stream(uint64_t digest) {
+  const uint64_t digest = stream_ = digest_of(name);
   std::ignore = at_each_place([&](Place& place) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       if (mark.find_fresh(vm_, digest) != nullptr) return;
@@ -410,14 +419,6 @@ void Fence::add_stream(uint64_t digest) {
     });
   });
   unlock_unheld();
-}
-
-void Fence::renew_stream(std::span<const std::byte> name) {
-  auto has_it = [&](const Place& place) {
-    return place.last_seen.find(vm_, {.digest = digest_of(name)}) != nullptr;
-  };
-  ScopedLock lock(mutex_);
-  if (std::ranges::any_of(places_, has_it)) add_stream(digest_of(name));
 }
 
 void Fence::forget_stream() {
@@ -506,6 +507,10 @@ Result<> Fence::renew() {
   // A directory or a Ceph that hangs does so here, where it holds up no other thread.
   for (const std::shared_ptr<MarkStore>& store : stores_to_renew()) std::ignore = store->probe();
   ScopedLock lock(mutex_);
+  if (state_ == State::kStopped && awaits_hand_over()) {
+    std::ignore = look_at_all();
+    unlock_unheld();
+  }
   if (state_ != State::kRunning) return {};
   Result<> is_fresh;
   const bool is_open_below = std::ranges::any_of(places_, &Place::is_left_unguarded);
@@ -573,6 +578,11 @@ Result<> Fence::take_all() {
   if (state_ != State::kStopped) return {};
   PF_TRY(at_each_place([this](Place& place) { return take_at(place); }));
   state_ = State::kTaken;
+  // The VMM may write from now on, unless another QEMU keeps it off the image.
+  for (Place& place : places_) {
+    place.watches_for_writes = place.watches_for_writes && place.saved_at &&
+                               place.file->is_open() && place.file->is_guarded_by_another_qemu(vm_);
+  }
   return {};
 }
 
@@ -582,6 +592,7 @@ Result<> Fence::note_run() {
   state_ = State::kRunning;
   has_copy_ = true;
   is_booting_ = false;
+  is_leaving_ = false;
   return {};
 }
 
@@ -607,12 +618,21 @@ bool Fence::holds(const Place& place) const {
          place.is_left_unguarded || place.owes_run || is_pausing_;
 }
 
+bool Fence::awaits_hand_over() const {
+  auto is_stale = [](const Place& place) { return place.stale_on.has_value(); };
+  return (is_leaving_ || stream_ != 0) && std::ranges::none_of(places_, is_stale);
+}
+
+// A source reserves the VM before it stops, so that the pause is no longer for it. A reservation
+// would be in the way of a VMM that locks a whole image.
 void Fence::unlock_unheld() {
-  const bool reserves = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
+  const bool is_fragile = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
+  const bool leaves = awaits_hand_over();
   for (Place& place : places_) {
-    if (!reserves || place.file->kind() == Kind::kBackingImage) {
+    if (!(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||
+        (!is_fragile && place.entry.whole_lock().is_used)) {
       place.file->end_reservation();
-    } else if (state_ == State::kStopped) {
+    } else if (state_ == State::kStopped || leaves) {
       place.file->reserve(vm_);
     }
     if (!holds(place)) place.file->unlock();

@@ -51,10 +51,10 @@ class Fence {
   void update_reservations();
   // take() for a boot. Nobody has the lock in a blackout, or once the storage has dropped it. So
   // a copy that the mark calls fresh first gets this long to take it, which is more than a renewal.
+  // It fails if the VM is still reserved after that.
   static constexpr Duration kPatienceForHolder = 3s;
   Result<> take_to_boot();
-  // The same before it opens that image, or any if this is empty. It also fails if they are
-  // reserved.
+  // The same before it opens that image, or any if this is empty.
   Result<> take_to_open(const std::string& image = "");
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
@@ -67,9 +67,12 @@ class Fence {
 
   // Call it before a save, a load and a resume. It does not wait.
   void set_move(const Move& move) { move_.store(move); }
-  // At a source, before the VM stops and once it is saved. The second includes handle_stop().
+  // At a source, before the VM stops and once it is saved. The second includes handle_stop(). From
+  // the first on, the VM is reserved, until it has run anywhere or the third tells of the move's
+  // end.
   Result<> begin_pause();
   Result<> handle_saved(std::span<const std::byte> state);
+  void handle_ending();
   // At a destination, before the state is loaded.
   Result<> expect(std::span<const std::byte> state);
   // For a VM that has come without that, by the VMM's own means. Any later run makes it stale.
@@ -79,8 +82,6 @@ class Fence {
   // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
   void note_stream(std::span<const std::byte> name);
   void forget_stream();
-  // Makes that name fresh again, if a mark has it. Call it once this copy has proved fresh.
-  void renew_stream(std::span<const std::byte> name);
   // Makes this copy stale if the stream is that it came by. It does nothing after expect().
   Result<> follow_stream(std::span<const std::byte> name);
   // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.
@@ -142,6 +143,11 @@ class Fence {
     std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
     uint64_t identity = 0;
     std::optional<Mark> probed;  // Of an image, once those below it had been read.
+    // From a save or a load until the VM is taken, a write after that time makes this copy stale.
+    bool watches_for_writes = false;
+    std::optional<ImageTime> saved_at;
+    bool was_written = false;
+    bool is_exclusive = false;  // As its pause began, QEMU's locks kept other writers off.
     Mark last_seen;
     bool names_copy = false;
     bool owes_flush = false;
@@ -170,9 +176,11 @@ class Fence {
   Result<> note_run_at(Place& place) const;
 
   Result<> lock(Place& place) const;
+  void note_time_at(Place& place, Mark& mark, uint64_t digest) const;
   Result<> learn(Place& place, const Mark& mark) const;
   Result<> check_fresh(const Place& place) const;
   Result<> check_no_other_lock(const Place& place, const Mark& mark) const;
+  Result<> check_none_reserved() const PF_REQUIRES(mutex_);
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
   Result<> refuse_as_locked(const Place& place) const;
 
@@ -188,9 +196,10 @@ class Fence {
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
-  void add_stream(uint64_t digest) PF_REQUIRES(mutex_);
   void name_copy_where_missing() PF_REQUIRES(mutex_);
   bool holds(const Place& place) const PF_REQUIRES(mutex_);
+  // Whether this copy has been paused or streamed for another VMM, and is not known to be stale.
+  bool awaits_hand_over() const PF_REQUIRES(mutex_);
   void unlock_unheld() PF_REQUIRES(mutex_);
   void sum_up_troubles() PF_REQUIRES(mutex_);
 
@@ -203,6 +212,7 @@ class Fence {
   Synchronized<Move> move_;
   std::atomic<bool> is_given_up_ = false;
   std::atomic<bool> is_booting_ = false;  // From take_to_open() until the VM has run.
+  std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> has_fragile_disks_ = false;
 
   CheckedMutex mutex_;

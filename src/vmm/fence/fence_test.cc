@@ -102,6 +102,30 @@ TEST_P(FenceTest, ABootIsRefusedWhileTheVmRuns) {
   boot();
 }
 
+TEST_P(FenceTest, ASourceReservesTheVmUntilItsMoveEnds) {
+  const Vmm source = boot();
+  pause(source, "state");
+  const Vmm booting = vmm();
+  EXPECT_THAT(refusal(booting->take_to_open()), HasSubstr("has it stopped or paused"));
+  booting->let_go();
+  EXPECT_THAT(refusal(booting->rehearse_start()), HasSubstr("has it stopped or paused"));
+  EXPECT_THAT(refusal(booting->start()), HasSubstr("has it stopped or paused"));
+  source->handle_ending();
+  EXPECT_EQ(refusal(booting->start()), "");
+}
+
+TEST_P(FenceTest, TheSourceOfAStreamReservesTheVmUntilItHasRunElsewhere) {
+  const Vmm source = boot();
+  source->handle_stop();
+  source->note_stream(bytes("stream"));
+  const Vmm booting = vmm();
+  EXPECT_THAT(refusal(booting->take_to_open()), HasSubstr("has it stopped or paused"));
+  booting->let_go();
+  EXPECT_EQ(refusal(load("stream")->start()), "");
+  EXPECT_EQ(refusal(source->renew()), "");
+  EXPECT_EQ(refusal(booting->start()), "");
+}
+
 TEST_P(FenceTest, ABootMakesAStateStaleThatHasYetToBeLoaded) {
   pause(boot(), "state");
   boot();

@@ -36,6 +36,15 @@ bool tells_time(const Mark::Entry& entry) {
   return tells_time_of(entry, Copy::kTimeOfSave) || tells_time_of(entry, Copy::kTimeOfEntry);
 }
 
+// Such an entry's digest has the upper half of the state's, and then the time.
+static_assert(kTimeShift + kImageTimeBits == 32);
+auto tells_image_time(uint32_t vm) {
+  return [vm](const Mark::Entry& one) {
+    return one.vm == vm && one.copy.digest != Copy::kStopped &&
+           tells_time_of(one, Copy::kImageTime);
+  };
+}
+
 uint64_t time_in(const Mark::Entry& entry) { return entry.copy.digest >> kTimeShift; }
 
 // In a number that has a serial.
@@ -186,6 +195,12 @@ std::optional<uint32_t> Mark::find_below(uint32_t vm, uint64_t digest) const {
   return static_cast<uint32_t>(found->copy.digest) >> kCountShift;
 }
 
+std::optional<ImageTime> Mark::find_image_time(uint32_t vm, uint64_t digest) const {
+  const auto* found = std::ranges::find_if(entries_, tells_image_time(vm));
+  if (found == entries_.end() || found->copy.digest >> 32 != digest >> 32) return {};
+  return ImageTime(static_cast<uint32_t>(found->copy.digest) >> kTimeShift);
+}
+
 uint32_t Mark::last_serial() const { return serial_of(std::ranges::max(entries_, {}, serial_of)); }
 
 uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) const {
@@ -263,9 +278,18 @@ void Mark::note_stopped(uint32_t vm) {
 }
 
 void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {
-  const auto* found = std::ranges::find_if(entries_, tells_of_below(vm));
-  const Copy entry{found != entries_.end() ? found->copy.number : draw_number(0, {}),
-                   digest >> 32 << 32 | copies << kCountShift | Copy::kBelow};
+  note_fact(vm, std::ranges::find_if(entries_, tells_of_below(vm)),
+            digest >> 32 << 32 | copies << kCountShift | Copy::kBelow);
+}
+
+void Mark::note_image_time(uint32_t vm, uint64_t digest, ImageTime time) {
+  note_fact(vm, std::ranges::find_if(entries_, tells_image_time(vm)),
+            digest >> 32 << 32 | std::to_underlying(time) << kTimeShift | Copy::kImageTime);
+}
+
+// An entry that is no copy counts as stale, so that it is nobody's rival.
+void Mark::note_fact(uint32_t vm, const Entry* earlier, uint64_t digest) {
+  const Copy entry{earlier != entries_.end() ? earlier->copy.number : draw_number(0, {}), digest};
   note(vm, entry);
   entries_[index_of(vm, entry)].is_stale = 1;
 }

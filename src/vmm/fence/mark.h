@@ -6,6 +6,8 @@
 #include <optional>
 #include <span>
 
+#include "vmm/fence/image_time.h"
+
 namespace pageferry::fence {
 
 // Which copy of a VM a VMM holds. A source knows both numbers once it has saved the VM. A
@@ -22,6 +24,8 @@ struct Copy {
   static constexpr uint64_t kBelow = 6;
   // No copy either: see Mark::note_stopped().
   static constexpr uint64_t kStopped = 8;
+  // In the lowest four bits of a larger digest: see Mark::note_image_time().
+  static constexpr uint64_t kImageTime = 8;
   // In the lowest four bits: see Mark::note_time_of_save().
   static constexpr uint64_t kTimeOfSave = 10;
   // In the lowest four bits: see Mark::note_time_of_entry().
@@ -91,6 +95,8 @@ class Mark {
   uint32_t count_copies(uint32_t vm) const;
   // What note_below() was last told, if that was of this state.
   std::optional<uint32_t> find_below(uint32_t vm, uint64_t digest) const;
+  // The same for note_image_time().
+  std::optional<ImageTime> find_image_time(uint32_t vm, uint64_t digest) const;
 
   // For an entry that is about to be added. The id of a move or an attempt takes the place of
   // `random`, unless it is 0.
@@ -103,6 +109,9 @@ class Mark {
   void note_stopped(uint32_t vm);
   // The sum of count_copies() over the backing images, as the state with that digest was saved.
   void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
+  // When this image had last changed as the state with that digest was saved. Nobody may write it
+  // until that state is resumed.
+  void note_image_time(uint32_t vm, uint64_t digest, ImageTime time);
   // A mark that is full forgets states, so it keeps when the latest was saved.
   void note_time_of_save(uint32_t vm, uint64_t unix_ms);
   // A VMM has begun to keep this mark for the VM at that time.
@@ -127,6 +136,8 @@ class Mark {
   bool is_past(const Entry& entry) const;
   Need need_of(const Entry& entry, uint32_t writer) const;
   size_t least_needed(uint32_t writer) const;
+  // Replaces `earlier`, unless that is the end of the entries.
+  void note_fact(uint32_t vm, const Entry* earlier, uint64_t digest);
   uint32_t last_serial() const;
 
   std::array<char, 8> format_ = {'P', 'F', 'F', 'E', 'N', 'C', 'E', '1'};

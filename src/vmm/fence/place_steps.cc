@@ -1,5 +1,7 @@
 // What a Fence does at one place. fence.cc has the order of these steps.
 
+#include <algorithm>
+
 #include "vmm/fence/fence.h"
 
 namespace pageferry::fence {
@@ -102,6 +104,7 @@ Result<> Fence::note_run_at(Place& place) const {
     if (place.is_lent) mark.note_loan(vm_);
   });
   place.owes_run = !noted && place.owes_flush;
+  if (place.owes_run && place.file->is_file()) touch(place.file->path());  // The others see that.
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&
       place.file->is_open() && !place.is_left_unguarded)
@@ -119,14 +122,31 @@ Result<> Fence::lock(Place& place) const {
   return is_held(locked) ? refuse_as_locked(place) : locked;
 }
 
+// Others may write an image that is shared, and a destination a fragile one as it tries to take it.
+void Fence::note_time_at(Place& place, Mark& mark, uint64_t digest) const {
+  place.watches_for_writes = image_locks_ == ImageLocks::kTheVmms && place.is_exclusive &&
+                             place.file->kind() == Kind::kImage && !has_fragile_disks_;
+  place.saved_at =
+      place.watches_for_writes ? time_of_last_change(place.file->path()) : std::nullopt;
+  if (place.saved_at) mark.note_image_time(vm_, digest, *place.saved_at);
+}
+
 // A copy stays stale until an operator removes the mark.
 Result<> Fence::learn(Place& place, const Mark& mark) const {
   Move move = move_.load();
   if (place.file->kind() == Kind::kBackingImage) move.began_unix_ms = 0;  // It names no state.
   place.entry.set_move(move);
   const bool was_removed = mark.latest(vm_) == nullptr && !mark.is_full();
-  if (place.entry.follow(mark) ||
-      (place.first_seen && mark.shows_run_since(vm_, *place.first_seen))) {
+  const bool shows_run = place.entry.follow(mark) ||
+                         (place.first_seen && mark.shows_run_since(vm_, *place.first_seen));
+  if (!place.watches_for_writes || was_removed) {
+    place.saved_at.reset();
+  } else if (!place.saved_at) {
+    place.saved_at = mark.find_image_time(vm_, place.entry.digest());
+  }
+  place.was_written =
+      !shows_run && place.saved_at && was_written_after(place.file->path(), *place.saved_at);
+  if (shows_run || place.was_written) {
     place.stale_on = place.file->file_system();
   } else if (place.stale_on && (was_removed || place.entry.is_cleared_by(mark)) &&
              place.stale_on == place.file->file_system()) {
@@ -140,6 +160,12 @@ Result<> Fence::learn(Place& place, const Mark& mark) const {
 
 Result<> Fence::check_fresh(const Place& place) const {
   if (!place.stale_on) return {};
+  if (place.was_written) {
+    return fail(kRefused,
+                "{} would run twice: this copy is stale, since {} has been written after the VM "
+                "was paused",
+                name_, place.file->path());
+  }
   return fail(kRefused,
               "{} would run twice: this copy is stale, since the mark of {} shows a later run",
               name_, place.file->path());
@@ -164,6 +190,17 @@ Result<> Fence::check_no_other_lock(const Place& place, const Mark& mark) const 
           ? !found.is_the_vmms && latest != nullptr && latest->whole_lock().is_the_vmms
           : image_locks_ == ImageLocks::kTheVmms && place.file->is_guarded_by_another_qemu(vm_);
   return is_anothers ? refuse_as_locked(place) : Result<>();
+}
+
+Result<> Fence::check_none_reserved() const {
+  auto is_reserved = [this](const Place& place) {
+    return place.file->is_open() && place.file->is_reserved(vm_);
+  };
+  if (std::ranges::none_of(places_, is_reserved)) return {};
+  return fail(kRefused,
+              "{} would run twice: another VMM has it stopped or paused, and a boot would cost "
+              "that copy its memory or damage its images. Let its move end, or end that VMM first",
+              name_);
 }
 
 Result<> Fence::refuse_as_locked(const Place& place) const {

@@ -26,6 +26,7 @@ std::string bytes_of(const Record& record) {
 RbdMark::RbdMark(Kind kind, std::string path, uint32_t vm, FindHeader find,
                  Duration patience_for_lock)
     : MarkStore(kind, std::move(path)),
+      vm_(vm),
       key_(key_of(vm)),
       find_(std::move(find)),
       patience_for_lock_(patience_for_lock) {}
@@ -169,6 +170,9 @@ Result<> RbdMark::write(const Mark& mark) {
   PF_TRY(locking_);
   for (Record next = record(); next.holder.id == own_.id && next.mark == found; next = record()) {
     next.mark = mark;
+    // The source's own end to its reservation would outdate what replace_at_close() expects.
+    const bool ends_pause = found.find_pause(vm_) != nullptr && mark.find_pause(vm_) == nullptr;
+    if (ends_pause && next.reserver != own_.id) next.reserver = 0;
     if (PF_TRY(replace(next))) return {};
     PF_TRY(refresh());
   }

@@ -93,6 +93,7 @@ class RbdMark final : public MarkStore {
   Result<bool> is_held_by_another();
   Result<bool> is_alive(uint64_t client);
 
+  const uint32_t vm_;
   const std::string key_;
   const FindHeader find_;
   const Duration patience_for_lock_;

@@ -63,6 +63,11 @@ Result<Fd> Steps::pause_and_save(LedgerNotes& notes) {
   return create_memfd("pageferry-state", state.bytes);
 }
 
+void Steps::ended(pageferry_ending ending) {
+  if (ending != PAGEFERRY_DISCARDED) fence_.after_move();  // That one must not wait for storage.
+  callbacks_.ended(context_, ending);
+}
+
 bool Steps::pause_if_overtaken() {
   if (!fence_.pause_if_overtaken()) return false;
   running_ = false;

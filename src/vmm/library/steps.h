@@ -45,7 +45,7 @@ class Steps {
   Result<int> describe(bool allows_lending);
   // Outside any move, if the VM has been started elsewhere. Returns whether it did.
   bool pause_if_overtaken();
-  void ended(pageferry_ending ending) const { callbacks_.ended(context_, ending); }
+  void ended(pageferry_ending ending);
   VmFence& fence() { return fence_; }
   // Of the callbacks that pause(), load() or resume() has run since the last call, if any.
   std::optional<CallbackTimes> take_times() { return std::exchange(times_, {}); }

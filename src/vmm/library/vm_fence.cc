@@ -53,6 +53,7 @@ void VmFence::renew_until_end() {
   retry_if_short([this] {
     fence_->reclaim_images();
     fence_->handle_stop();
+    fence_->handle_ending();
   });
 }
 
@@ -94,6 +95,10 @@ Result<> VmFence::before_pause() {
 
 Result<> VmFence::after_save(std::span<const std::byte> state) {
   return use([&] { return fence_->handle_saved(state); });
+}
+
+void VmFence::after_move() {
+  if (fence_) retry_if_short([this] { fence_->handle_ending(); });
 }
 
 Result<> VmFence::before_load(std::span<const std::byte> state) {

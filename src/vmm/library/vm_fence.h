@@ -26,6 +26,7 @@ class VmFence {
   void set_move(const pageferry_move& move);
   Result<> before_pause();
   Result<> after_save(std::span<const std::byte> state);
+  void after_move();
   Result<> before_load(std::span<const std::byte> state);
   Result<> take();
   void will_run();

@@ -77,8 +77,8 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
         MemoryPatience patience;
         auto& self = *static_cast<RunFence*>(context);
         if (running) return self.pass();
-        self.look_for_fragile_disks();
         self.has_jobs_ = may_have_jobs_or_exports();
+        self.look_for_fragile_disks();
         self.set_fragile(self.is_fragile_ || self.has_jobs_);
         self.handle_stop();
         self.keep_renewing();
@@ -181,15 +181,16 @@ Result<> RunFence::admit_write(ImageCommand command) {
 void RunFence::reserve_if(bool is_writing) {
   if (!link_.check() || runs_()) return;
   has_jobs_ = may_have_jobs_or_exports();
-  if (!is_writing && !has_jobs_) look_for_fragile_disks();
+  if (!is_writing) look_for_fragile_disks();
   set_fragile(is_fragile_ || has_jobs_ || is_writing);
   update_reservations();
   keep_renewing();
 }
 
 // Any write may have set an image's dirty flag. A move clears that as it lets go of the image.
+// A job reserves the disks anyway, and a drain would wake it ahead of its speed limit.
 void RunFence::look_for_fragile_disks() {
-  if (!has_tables_ || gate_.is_saving() || is_in_coroutine_()) return;
+  if (!has_tables_ || has_jobs_ || gate_.is_saving() || is_in_coroutine_()) return;
   block_layer::drain();
   if (const Result<Files> disks = list_disks()) is_fragile_ = disks->are_fragile;
 }
@@ -213,12 +214,7 @@ void RunFence::find_disks() {
 Result<> RunFence::prepare_pause() {
   find_disks();
   PF_TRY(check_origin());
-  PF_TRY(begin_pause());
-  // An arrival outdates the last stream, though the guest may not have run. The next stream then
-  // has the same name, and the adapter of 17adea34 gives it no entry.
-  const int64_t name = link_.check() ? clock_() : 0;
-  renew_stream(std::as_bytes(std::span(&name, 1)));
-  return {};
+  return begin_pause();
 }
 
 Result<> RunFence::take_for_resume() {
