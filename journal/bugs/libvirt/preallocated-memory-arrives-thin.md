@@ -7,7 +7,8 @@ Found by an independent tester. A domain with `<allocation mode='immediate'/>` h
 **Cause.** The destination empties the VMM's file, and fills it again only on huge pages. The adapter never looks at a backend's `prealloc`, and a VMM cannot tell the agent that it wants no holes.
 
 **Fix.** The library notes which regions of small pages have no holes when the VMM attaches. After the agent has emptied the memory and found room, it sends `Preallocate`, and the library allocates those again with `fallocate()`.
-The kernel charges a page to whoever allocates it, so they are the VMM's. The agent punches no hole in a region that is whole when its first zeros come, and writes the zeros instead. A restarted agent finds that out in the same way.
+The kernel charges a page to whoever allocates it, so they are the VMM's. The agent punches no hole in a region that is whole before its own first write, and writes the zeros instead. A restarted agent finds that out in the same way.
+The first version looked only when the first zeros came. It then also kept a VM whole that was merely full, and `test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_since` failed.
 The fault path needs no holes after all: a missing page traps because it is not mapped, and `UFFDIO_CONTINUE` clears a page that was only allocated.
 
 With an agent of b1b81e6d, or if the allocation fails, the adapter still fills the holes once the move has completed.
