@@ -209,7 +209,11 @@ end:
 #endif
        :: !is_stale ->
           assert(!is_new || reservations == 0); is_new = false; reservations = 0;
-          give_others_up(); make_others_stale(); is_lent = false; step = noted;
+          give_others_up();
+          /* A run that makes another copy stale gets a new entry. */
+          for_each(ENTRIES, at = (numbers[i] != 0 && numbers[i] != number && !stale[i] -> ENTRIES : at));
+          number = (at == ENTRIES -> 0 : number);
+          make_others_stale(); is_lent = false; step = noted;
 #ifdef BUG_ENTRY_IS_ADDED_AT_STOP
           number = 0; digest = 0; last_serial = 0
 #else
