@@ -68,3 +68,26 @@ def test_todays_planner_takes_the_released_intent_over(rig, programs, etcd):
     give_back(c)
     finish_rollout(plane, [a, b])
     assert not mistakes(machines, ["db", "web"], 1, 1)
+
+
+def test_a_released_planner_takes_todays_intent_over_and_hands_it_back(rig, programs):
+    plane, (a, b, c) = start_cell(rig, programs, "today", ["today"] * len(VMS))
+
+    def replace_planners(age):
+        for planner in plane.planners[CELL]:
+            planner.kill()
+        with taken_from(rig, programs[age]):
+            for planner in plane.planners[CELL]:
+                planner.start()
+        plane.await_hosts(len(VMS))
+
+    plane.ask(*ROLLOUT, "--detach", "--max-out-per-cell", 1)
+    await_grant(c)
+    replace_planners("released")
+    assert plane.hosts()["c"]["state"] == "STATE_REBOOTING"
+    c.reboot()
+    give_back(c)
+    wait_until(lambda: status(plane)["patched"] == 1, "its return", every=0.2)
+    replace_planners("today")
+    finish_rollout(plane, [a, b])
+    assert status(plane)["new_kernels"] == 0
