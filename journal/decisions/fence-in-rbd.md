@@ -40,6 +40,7 @@ A blackout has one read and four writes of the header, of which the source's unl
 | With the fence | 12.4 | 16.0 | 28.1 |
 
 That is 12 moves each, in turn, on four shared cores that also ran Ceph, with one OSD in memory. A cluster with three replicas adds its latency for three writes and a read, which was not measured.
+The source's reservation of the VM came later, and adds writes in the background. A second run with it, on a crowded machine, gave medians of 19.4 and 20.7 ms, and spreads of 9 to 38 and 13 to 32.
 
 ## What is left
 - A boot beside a stopped guest wins, as with the directory, since QEMU's own migration needs the lock while its source lives.

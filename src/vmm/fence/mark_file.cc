@@ -42,6 +42,12 @@ bool is_writable(const Fd& file) { return (::fcntl(file.get(), F_GETFL) & O_ACCM
 
 }  // namespace
 
+bool is_on_local_file_system(const std::string& path) {
+  constexpr std::array<int64_t, 4> kLocal{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, TMPFS_MAGIC,
+                                          XFS_SUPER_MAGIC};
+  return std::ranges::count(kLocal, MarkFile(MarkFile::Kind::kImage, path).file_system()) > 0;
+}
+
 std::unexpected<Error> MarkFile::fail_at(const char* step) const {
   const Error::Kind kind = kind_of_storage_error(errno);
   return std::unexpected(Error{kind, fail_errno("{} {}", step, path()).error().message});
@@ -113,11 +119,9 @@ int64_t MarkFile::file_system() const {
 }
 
 bool MarkFile::is_unchanged_since(uint64_t unix_ms) const {
-  constexpr std::array<int64_t, 4> kLocal{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, TMPFS_MAGIC,
-                                          XFS_SUPER_MAGIC};
   struct stat about{};
   // A file system may round its times down to a second.
-  return std::ranges::count(kLocal, file_system()) > 0 && ::stat(path().c_str(), &about) == 0 &&
+  return is_on_local_file_system(path()) && ::stat(path().c_str(), &about) == 0 &&
          std::cmp_less(about.st_ctime, unix_ms / 1000);
 }
 

@@ -9,6 +9,9 @@
 
 namespace pageferry::fence {
 
+// Whether the file is known to be on a file system that only this host can mount.
+bool is_on_local_file_system(const std::string& path);
+
 // A mark in an extended attribute of a disk's image, or in a file of the fence's directory.
 class MarkFile final : public MarkStore {
  public:

@@ -49,6 +49,9 @@ class ManagedVm final : private qemu::Manager {
   bool follow_memory();
   void finish();
 
+  // Call it before main().
+  void tell_through(qemu::Teller& teller) { fence_.tell_through(teller); }
+
  private:
   // Until the agent has taken up the latest request, a pause can only be for an earlier one.
   enum class Pause { kForbidden, kAsked, kAllowed, kBegun };

@@ -34,7 +34,9 @@ class Proxy final : private Domain {
         qemu_socket_(orders.libvirt_monitor),
         teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor)),
-        dialogue_(*this, orders.domain.incoming) {}
+        dialogue_(*this, orders.domain.incoming) {
+    vm_.tell_through(teller_);
+  }
 
   // Returns when QEMU has closed its monitor.
   void run();

@@ -209,6 +209,18 @@ void RunFence::find_disks() {
     disks = list_disks();
   }
   use_disks(disks);
+  if (disks && teller_ != nullptr) tell_of_local_disk(*disks);
+}
+
+// This host may export such a file system, so the fence still counts on the marks there.
+void RunFence::tell_of_local_disk(const Files& files) {
+  const bool is_local = !files.written.empty() && fence::find_directory().empty() &&
+                        std::ranges::all_of(files.written, fence::is_on_local_file_system);
+  const std::string disk = is_local ? files.written.front() : "";
+  told_local_disk_.with([&](std::string& told) {
+    if (std::exchange(told, disk) != disk)
+      teller_->tell([&](vmm::Facts& facts) { facts.local_disk = disk; });
+  });
 }
 
 Result<> RunFence::prepare_pause() {

@@ -5,6 +5,7 @@
 #include "vmm/fence/fence.h"
 #include "vmm/qemu/gate.h"
 #include "vmm/qemu/stream_check.h"
+#include "vmm/qemu/teller.h"
 
 namespace pageferry::qemu {
 
@@ -28,6 +29,8 @@ class RunFence final : public fence::Fence {
   Result<> take_for_opening_disks();
   bool is_of_a_boot() const { return is_of_a_boot_; }
 
+  // Call it before main(). From then on find_disks() tells whether all marks are on local storage.
+  void tell_through(Teller& teller) { teller_ = &teller; }
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
   // Calls that, and then begin_pause().
@@ -61,6 +64,7 @@ class RunFence final : public fence::Fence {
   };
   Result<Files> list_disks();
   void use_disks(const Result<Files>& files);
+  void tell_of_local_disk(const Files& files);
   void keep_renewing();
   bool may_have_pivoted();
   void renew_or_stop();
@@ -85,6 +89,8 @@ class RunFence final : public fence::Fence {
   Notifier machine_built_{.context = this};
   Notifier shutdown_{.context = this};
   StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
+  Teller* teller_ = nullptr;
+  Synchronized<std::string> told_local_disk_;
   bool is_of_a_boot_ = false;
   bool is_renewing_ = false;  // Under QEMU's big lock.
   std::atomic<bool> has_run_ = false;
