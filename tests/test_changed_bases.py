@@ -51,19 +51,23 @@ def test_a_base_that_is_written_through_a_mapping_and_touched_is_refused(rig, a,
     leaving.await_counting()
 
 
-def test_a_base_that_is_opened_for_a_touch_is_read_again_before_the_pause(rig, a, b):
+@pytest.mark.parametrize("writer", ["has closed it", "keeps it open"])
+def test_a_base_that_is_opened_for_a_touch_is_read_again_before_the_pause(rig, a, b, writer):
+    """While it is open QEMU gets no lease on it, just as on a file that QEMU does not own."""
     switch = rig.directory / "slow"
     b.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=switch)
     _, arriving, own = in_precopy_on_own_bases(rig, a, b)
     wait_until(lambda: not is_reading(arriving), "the base to be read")
     switch.touch()
-    with open(own, "a"):
+    with open(own, "a") as file:
         os.utime(own)
-    wait_until(lambda: is_reading(arriving), "the base to be read again")
-    switch.unlink()
-    wait_until(lambda: not is_reading(arriving), "that reading to end")
-    a.switch_over("db1")
-    assert finish(a, b) == "completed" and holds_the_write(arriving)
+        if writer == "has closed it":
+            file.close()
+        wait_until(lambda: is_reading(arriving), "the base to be read again")
+        switch.unlink()
+        wait_until(lambda: not is_reading(arriving), "that reading to end")
+        a.switch_over("db1")
+        assert finish(a, b) == "completed" and holds_the_write(arriving)
 
 
 def test_an_ejected_image_is_closed_before_all_of_it_has_been_read(rig, a):

@@ -14,7 +14,7 @@
 
 **Fix.** Every writer needs a descriptor. `IN_CLOSE_WRITE` now counts as a write, and a hash outlives a touch only if the kernel also grants a read lease, which proves that nobody has the file open or mapped for writing. A QEMU that does not own the file gets no lease, and reads it again. This also covers QEMU's own commit into a base.
 
-`touch` opens the file for writing. So that this does not fail a move at its pause, a thread waits for the events and begins the reading at once. It does so for an hour after the last description, since nothing ends the watch of a dry run.
+`touch` opens the file for writing. So that this does not fail a move at its pause, a thread waits for the events and begins the reading at once. At first it woke only for a write or a close, so a `utime` of a file on which QEMU got no lease was left to the pause. It now looks at every event. It does so for an hour after the last description, since nothing ends the watch of a dry run.
 
 **Still unseen.** A store through a mapping into a page that is already dirty changes no time. It passes while its writer keeps the mapping.
 

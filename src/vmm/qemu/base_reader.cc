@@ -203,16 +203,16 @@ void BaseReader::watch(const block_layer::Image& image) {
 void BaseReader::stop_watching() { watches_.store({}); }
 
 bool BaseReader::reread_written(const std::shared_ptr<Fd>& queue) {
-  std::map<std::string, Watch> written;
+  std::map<std::string, Watch> changed;
   const bool is_in_use = watches_.with([&](Watches& watches) {
     if (watches.queue != queue) return false;
     watches.read_events();
     for (const auto& [name, watch] : watches.by_name) {
-      if ((watch.events & kWriteEvents) != 0 && now() < watches.reread_until) written[name] = watch;
+      if (watch.events != 0 && now() < watches.reread_until) changed[name] = watch;
     }
     return true;
   });
-  for (const auto& [name, watch] : written) {
+  for (const auto& [name, watch] : changed) {
     const block_layer::Image image{.traits = {.name = name},
                                    .file = Fd(::open(name.c_str(), O_PATH | O_CLOEXEC)),
                                    .kind = watch.kind};
@@ -221,6 +221,8 @@ bool BaseReader::reread_written(const std::shared_ptr<Fd>& queue) {
         file.st_ino != std::get<1>(watch.version))
       continue;
     follow(image, version_of(file));
+    // A touch needs no new reading, unless follow() could not rule a writer out.
+    if (auto known = find(name); known && known->version.load() == version_of(file)) continue;
     begin(image, version_of(file));
     hurry();
   }
