@@ -112,7 +112,9 @@ def test_the_usual_devices_keep_the_log(rig, a, b, qemu, accelerator, machine): 
 
 def outcome_of_a_move(a, b):
     """A move that is refused at its start leaves the waiting QEMU as it is."""
-    return a.wait(a.migrate("db1", b).id).outcome
+    outcome = a.wait(a.migrate("db1", b).id).outcome
+    wait_until(lambda: b.vms()["db1"].state == "waiting", "the other QEMU to wait on")
+    return outcome
 
 
 @pytest.mark.parametrize("controller", ["lsi", "pvscsi"])

@@ -83,6 +83,7 @@ def test_no_timeout_runs_while_a_move_may_be_past_cancelling(rig, a, b, side, ag
             assert "JobTimeoutSec=infinity" in file.read_text()
         if agent == "down":
             host.start()
+            await_waiting(rig, shutdown)
         move.assert_moves()
         assert shutdown.wait() == 0
 
