@@ -21,8 +21,8 @@ XML = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/
 <qemu:arg value='loader,file=$noise,addr=0x1000000,force-raw=on'/></qemu:commandline></domain>"""
 
 
-def on_rbd(cloud, memory):
-    (ceph := Ceph(cloud.rig, **vars(cloud.place()))).create_image("disk")
+def on_rbd(cloud, memory, **settings):
+    (ceph := Ceph(cloud.rig, **vars(cloud.place()), **settings)).create_image("disk")
     (noise := cloud.storage / "noise").write_bytes(os.urandom(32 * MiB))
     domain = Domain(cloud, mib=64, memory=memory, devices=ceph.disk_xml("disk"))
     domain.fields |= {"noise": noise, "uuid": uuid.uuid4()}
@@ -37,16 +37,21 @@ def runs(host):
 
 
 def test_a_move_does_not_run_its_copy_after_a_start_on_a_third_host(rig):
-    """As in an evacuation during a move that is stuck. Every agent is up."""
+    """As in an evacuation during a move that is stuck. Every agent is up. The start gets in only
+    once the source's QEMU has been silent for its lease."""
     alpha, beta, gamma = hosts = (cloud := Cloud(rig)).hosts("alpha", "beta", "gamma")
-    domain = on_rbd(cloud, memory="small")
+    domain = on_rbd(cloud, memory="small", watch_timeout_s=5)
     alpha.virsh("migrate-setmaxdowntime", "db1", 60_000)
     move = Move(domain, alpha, beta, "--bandwidth", "1", "--p2p")
     move.await_progress()
     beta.signal_libvirtd(signal.SIGSTOP)
     alpha.virsh("migrate-setspeed", "db1", 100_000)
     wait_until(lambda: "manager" in alpha.agent.status("db1").waiting_for, "the offer")
+    with pytest.raises(VirshError, match="has it stopped or paused"):
+        gamma.virsh("create", domain.xml())
+    os.kill(leaving := alpha.qemu("db1"), signal.SIGSTOP)
     gamma.virsh("create", domain.xml())
+    os.kill(leaving, signal.SIGCONT)
     beta.signal_libvirtd(signal.SIGCONT)
     assert move.process.wait() != 0
     assert [host.name for host in hosts if runs(host)] == ["gamma"], move.said()
