@@ -1,4 +1,4 @@
-"""Tests of the bugs in docs/known-issues.md, which are expected to fail at one assertion.
+"""Tests of docs/known-issues.md and docs/limits.md, which are expected to fail at one assertion.
 
     @known_issue("a cordoned host takes VMs")
     def test_a_cordoned_host_takes_no_vm(fleet):

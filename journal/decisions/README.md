@@ -19,6 +19,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
+- [audit](audit.md): after each move the source reads what tracking had vouched for, so that a missed write is reported.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
@@ -41,6 +42,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
+- [fence-in-rbd](fence-in-rbd.md): the mark and a leased lock live in an RBD image's header.
 - [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
 - [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended.
 - [one-record-of-a-departure](one-record-of-a-departure.md): a host boots a VM that it has sent away only on a fact or an operator's word.
@@ -64,6 +66,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
 
 ## QEMU
+- [move-keys](move-keys.md): the agents agree on a key for each move, with which QEMU encrypts copied disks.
 - [qemu-adapter](qemu-adapter.md): a preloaded library moves an unmodified QEMU. *Partly replaced.*
 - [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it.
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
@@ -86,6 +89,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
 
 ## How we know that it is right
+- [checks-for-many-authors](checks-for-many-authors.md): a short check for each change, and nothing in CI that a rebase changes.
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.

@@ -4,11 +4,8 @@
 
 | bug | state |
 | --- | --- |
-| [A host that crashes just as it is granted a reboot counts as patched](crash-passes-for-a-patch.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
-| [A drain's deadline put all of a host's VMs into postcopy at once](deadline-hurries-all-at-once.md) | partly fixed |
-| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
@@ -29,10 +26,12 @@
 | [A host took a VM after its cordon was confirmed](cordon-waited-for-a-move-that-had-got-in.md) | fixed |
 | [A cordoned host stayed open for a source that was silent](cordoned-host-open-for-a-silent-source.md) | fixed |
 | [A cordoned host took a VM from `pageferry migrate`](cordoned-host-takes-a-vm.md) | fixed |
+| [A host that crashes just as it is granted a reboot counted as patched](crash-passes-for-a-patch.md) | fixed |
 | [A rollout ran on over a VM whose destination was called dead while its source was silent](dead-destination-beside-a-silent-source.md) | fixed |
 | [A host that was called dead, and came back with its grant, was not counted as out](dead-host-back-with-a-grant.md) | fixed |
 | [One dead host stopped a whole rollout](dead-host-stops-a-rollout.md) | fixed |
 | [A rollout went on though a VM had gone with its source](dead-source-pauses-no-rollout.md) | fixed |
+| [A drain's deadline put all of a host's VMs into postcopy at once](deadline-hurries-all-at-once.md) | fixed |
 | [A deadline is found to be at risk too late for a busy VM](deadline-is-seen-too-late.md) | fixed |
 | [A deadline waits for a VM's back-off](deadline-waits-for-a-back-off.md) | fixed |
 | [A domain that was shut down before its move began "may have been lost"](domain-ended-before-its-move-began.md) | fixed |
@@ -51,6 +50,7 @@
 | [A drain waits for a link that a dead host's moves hold](drain-waits-for-a-link-that-never-frees.md) | fixed |
 | [A paused rollout granted a reboot to any host that was drained](drained-host-reboots-in-a-pause.md) | fixed |
 | [A drain's dry run passed over a VM that was still arriving](dry-run-passed-over-an-arrival.md) | fixed |
+| [A drain's dry run promises a domain that pageferry then refuses](dry-run-promises-a-refused-domain.md) | fixed |
 | [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
 | [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
@@ -58,6 +58,7 @@
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
 | [A fleet overlooked a VM that a move had left paused](fleet-overlooks-a-vm-left-paused.md) | fixed |
 | [A drain or a rollout said nothing of a VM that it had left stopped](fleet-passed-over-a-stopped-vm.md) | fixed |
+| [A split of etcd went unseen after `--force-new-cluster`](forced-etcd-keeps-its-id.md) | fixed |
 | [A host that brought a grant from a cell with a fast clock got no next one](foreign-grant-bars-the-next.md) | fixed |
 | [With several cells, `uncordon --forget` could not be repeated](forget-cannot-be-repeated-among-cells.md) | fixed |
 | [A VM that was booted after a crash passed for the one that had been lost](fresh-vm-passes-for-a-lost-one.md) | fixed |
@@ -97,6 +98,8 @@
 | [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
 | [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |
 | [A cordoned host took VMs for as long as QEMU's own migration to it lasted](qemus-move-kept-a-door-open.md) | fixed |
+| [A drain succeeded over a domain that never ran after QEMU's own postcopy](qemus-postcopy-completes-without-a-guest.md) | fixed |
+| [A reboot was granted over a VM that /proc hid from the agent](reboot-granted-over-a-hidden-vm.md) | fixed |
 | [A reboot was granted over a VM that is neither libvirt's nor uses the library](reboot-over-a-foreign-vm.md) | fixed |
 | [A domain that a draining host had turned away "may have been lost"](refused-domain-was-called-lost.md) | fixed |
 | [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |

@@ -6,9 +6,8 @@
 | --- | --- |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
 | [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |
-| [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | partly fixed |
-| [A second drain destroyed a paused domain](second-move-aborts-a-paused-domain.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
+| [Over ssh, libvirt lost the reason for a refusal](ssh-loses-the-reason.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
 | [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
@@ -55,12 +54,15 @@
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
 | [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
+| [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | fixed |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
 | [A domain that came back from a dead destination stayed paused](refused-cont-was-forgotten.md) | fixed |
 | [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |
 | [A restart of the agent forgot an accepted `postcopy` of a domain](restart-forgets-an-order-of-postcopy.md) | fixed |
 | [A restart forgot that QEMU's own migration had moved a domain](restart-forgot-qemus-own-migration.md) | fixed |
+| [One failed move barred a paused domain from every later order](restored-paused-domain-was-barred.md) | fixed |
 | [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
+| [A second drain destroyed a paused domain](second-move-aborts-a-paused-domain.md) | fixed |
 | [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
 | [A domain's old copy ran after the domain had been started afresh](stale-domain-ran-after-a-fresh-start.md) | fixed |
 | [A stalled libvirtd let a drain move a domain that was left paused](stalled-libvirtd-let-a-paused-domain-move.md) | fixed |

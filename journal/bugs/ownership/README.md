@@ -20,7 +20,6 @@
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
-| [A supervisor's boot gets into the blackout of a later move](supervisor-takes-the-blackout.md) | partly fixed |
 | [A boot is left to a fence that cannot refuse it](unfenced-vm-is-recorded-as-fenced.md) | partly fixed |
 | [A fence that the hosts do not share is listed as one](unshared-fence-passes-for-one.md) | partly fixed |
 | [A VM was lost whose source's VMM died in a resume that had not started it](vmm-died-in-its-resume.md) | partly fixed |
@@ -46,8 +45,10 @@
 | [A managed move that had completed was called `unknown` after a restart on an old disk](completed-move-called-unknown.md) | fixed |
 | [A copy that has never run writes its images, and outdates no other boot](copy-that-never-ran-writes.md) | fixed |
 | [A source that had crashed did not say that its VM had arrived stopped](crashed-source-misses-a-stopped-arrival.md) | fixed |
+| [A volume that 30 other VMs have used strands the next one in its move](crowded-mark-strands-a-vm.md) | fixed |
 | [A detach went unheard if the connection had just broken](detach-on-a-broken-connection.md) | fixed |
 | [A VM that is detached during its resume keeps the fence's lock](detached-vm-keeps-the-lock.md) | fixed |
+| [The fence's directory held up unrelated starts, and froze a suspend](directory-held-up-other-vms.md) | fixed |
 | [A domain is called moved before it has passed its fence](domain-moved-before-its-fence.md) | fixed |
 | [A VM was discarded if its source's VMM died just as it was to resume it](dying-vmm-was-given-the-vm-back.md) | fixed |
 | [An earlier move that ends late overwrites where the VM went](earlier-move-overwrites-a-departure.md) | fixed |
@@ -62,6 +63,7 @@
 | [A copy that the fence has refused runs at a later try](fence-forgets-a-refusal.md) | fixed |
 | [The fence locks out a VMM that locks its whole image](fence-locks-out-its-vmm.md) | fixed |
 | [After a snapshot or a mirror, the fence asks only the former image](fence-stays-on-the-former-image.md) | fixed |
+| [A boot wrote the qcow2 of a stopped VM if a filter was on top](filter-hid-a-fragile-image.md) | fixed |
 | [A `retry` is accepted and begins nothing](first-retry-began-nothing.md) | fixed |
 | [Both hosts waited for ever after a cancel that the source's disk had missed](forgotten-cancel-leaves-both-waiting.md) | fixed |
 | [A restart forgot an accepted `postcopy`](forgotten-postcopy-order.md) | fixed |
@@ -70,6 +72,7 @@
 | [A move pauses a VM whose fence has long taken no writes](frozen-storage-freezes-the-vm.md) | fixed |
 | [A full fence directory strands a VM that has no mark yet](full-directory-strands-a-vm.md) | fixed |
 | [A destination on a full or old disk forgets a boot that it has seen](full-disk-forgot-a-boot.md) | fixed |
+| [On a full XFS a guest froze in its move, and could not boot](full-xfs-froze-a-guest.md) | fixed |
 | [A fence directory on GlusterFS serves an old mark](glusterfs-serves-an-old-mark.md) | fixed |
 | [A hanging disk at the destination kept the VM paused, unseen](hanging-disk-kept-the-vm-paused.md) | fixed |
 | [A source resumes a stale copy while its destination's disk hangs](hung-disk-hid-a-boot.md) | fixed |
@@ -80,11 +83,13 @@
 | [A completed move was shown as under way again](late-attempt-undid-an-arrival.md) | fixed |
 | [A state that came late went with the agent](late-state-was-not-kept.md) | fixed |
 | [The ending of a later attempt than the disk's was open again after the agent's restart](later-attempts-ending-opens-again.md) | fixed |
+| [A file server's lease on a marked file failed a boot](lease-failed-a-boot.md) | fixed |
 | [One passing ENOLCK costs a running VMM its lock for good](lock-service-that-was-away.md) | fixed |
 | [A VMM's detach was lost behind its own orders](lost-detach.md) | fixed |
 | [A VM that is lost on its way back erases where it went](lost-return-erases-a-departure.md) | fixed |
 | [The mark on an image is never flushed](mark-is-not-flushed.md) | fixed |
 | [The mark overwrites a file that has the VM's name](mark-overwrites-a-file.md) | fixed |
+| [The fence's empty mount point passed for a fence](mount-point-passed-for-a-fence.md) | fixed |
 | [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |
 | [The source discarded a whole VM that had never run at the destination](never-run-vm-discarded.md) | fixed |
 | [A VM whose image has no room for a mark is listed as fenced](no-room-for-the-first-mark.md) | fixed |
@@ -109,6 +114,7 @@
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
+| [A restart in the pause records a fenced VM as one without a fence](restart-unfences-a-departure.md) | fixed |
 | [A restarted source gave up a VM that the destination had loaded](restarted-source-gave-up-a-loaded-vm.md) | fixed |
 | [A suspended domain that came by QEMU's own stream has no fence](restored-domain-has-no-entry.md) | fixed |
 | [The library marks a run and calls `resume` after the VMM has detached](resume-after-a-detach.md) | fixed |
@@ -120,6 +126,7 @@
 | [`retry --to` the source itself exits with 0, and does nothing](retry-to-the-source-itself.md) | fixed |
 | [`RUNS TWICE` was said of a VM that the fence had kept from that](runs-twice-said-though-the-fence-held.md) | fixed |
 | [A VM was lost with a state that no agent had read](saved-state-that-no-agent-read.md) | fixed |
+| [The search for a VM stops after 32 hosts, or is misled by a false circle](search-for-a-vm-stops-or-is-misled.md) | fixed |
 | [`take-over` of a second attempt is not checked for staleness](second-attempt-taken-over-unchecked.md) | fixed |
 | [A VM whose image is shareable is listed as fenced, and runs twice](shareable-image-has-no-lock.md) | fixed |
 | [A destination that waits for its disk denies that the VM runs there](slow-disk-hides-a-running-vm.md) | fixed |
@@ -136,9 +143,11 @@
 | [A VMM that attaches and never runs makes the moving copy stale](standby-marks-a-run.md) | fixed |
 | [A source's `cancelled` or `failed` was open again after a restart, though its VMM was still there](stayed-ending-opens-again.md) | fixed |
 | [One passing error of the storage opens the fence for good](storage-error-opens-the-fence.md) | fixed |
+| [A supervisor's boot gets into the blackout of a later move](supervisor-takes-the-blackout.md) | fixed |
 | [`take-back` resumed an old copy beside the VM itself](take-back-of-a-stale-copy.md) | fixed |
 | [`take-back` is refused for a domain that never ran at its destination](take-back-refused-though-it-never-ran.md) | fixed |
 | [Two fresh copies that start at once beside a reader's lock both run](two-starts-beside-a-reader.md) | fixed |
+| [A domain without a fence starts on its former host while an agent is down](unfenced-domain-starts-on-silence.md) | fixed |
 | [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
 | [A restarted source says `unknown` of a managed move, and then `completed`](unknown-and-then-completed.md) | fixed |
 | [A cancel that the source's disk had missed was never told to the destination](unsaved-cancel-is-never-told.md) | fixed |

@@ -5,14 +5,17 @@
 | bug | state |
 | --- | --- |
 | [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
+| [A domain whose config drive was made anew could never move](config-drive-made-anew.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
+| [A VM was moved onto another volume of the same size](moved-onto-another-volume.md) | partly fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
 | [A request that was left on some disk controllers crashed the destination](busy-controllers-crashed-the-destination.md) | fixed |
 | [A move aborted a QEMU whose LSI controller was busy](busy-lsi-controller-aborted-qemu.md) | fixed |
 | [`cache=unsafe` was not refused](cache-unsafe-not-refused.md) | fixed |
+| [The guest's clock lost the time of the disks' flush](clock-lost-the-flush.md) | fixed |
 | [A command of the adapter's keeps QEMU 7.2 from exiting](command-keeps-qemu-from-exiting.md) | fixed |
 | [After a slow handover, a `cont` that failed cost the domain](cont-failed-after-the-handover.md) | fixed |
 | [`cont` took the disks before the gate held it](cont-took-the-disks.md) | fixed |
@@ -23,13 +26,17 @@
 | [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
 | [Two disks changed places in a move](disks-changed-places.md) | fixed |
 | [Disks without ids were compared with each other](disks-without-ids-were-mixed-up.md) | fixed |
+| [A dry run promised a VM that QEMU cannot migrate](dry-run-promised-a-blocked-vm.md) | fixed |
 | [A dry run promised a move onto a replaced base](dry-run-promised-a-replaced-base.md) | fixed |
 | [The checksum that an e1000e fills in did not arrive](e1000e-checksums-not-logged.md) | fixed |
 | [An export at a destination that was starting lost flushed writes](early-export-lost-writes.md) | fixed |
 | [A `stop` at a destination that was starting was undone](early-stop-was-undone.md) | fixed |
 | [A disk that the guest ejected in its last moment came back](ejected-disk-came-back.md) | fixed |
+| [An ejected image stayed open until all of it had been read](ejected-image-stayed-open.md) | fixed |
 | [A read error within QEMU's activation of a qcow2 cost the running VM](error-in-the-activation-drops-a-qcow2.md) | fixed |
 | [A move during a backup's export of a bitmap aborted the source](exported-bitmap-aborted-the-source.md) | fixed |
+| [A LUKS disk could not move once its volume had been extended](extended-luks-volume-stayed.md) | fixed |
+| [An external BMC's watchdog could fire in a cut](external-bmc-watchdog.md) | fixed |
 | [A guest that kept its failover card held the move open](failover-card-held-the-move.md) | fixed |
 | [Writes to the flash just before the stop were erased](flash-writes-were-erased.md) | fixed |
 | [A disk that had grown during a move arrived with its old size](grown-disk-arrived-short.md) | fixed |
@@ -43,6 +50,7 @@
 | [On QEMU 7.2, a disk without MSI-X could still lose its last interrupt](late-io-thread-lost-an-interrupt.md) | fixed |
 | [A destination that never got the VM erased its firmware's variables](late-load-erased-variables.md) | fixed |
 | [A move aborted a QEMU that could start no more threads](limit-on-threads-aborted-qemu.md) | fixed |
+| [A VM on a long chain of snapshots had no fence](long-chain-had-no-fence.md) | fixed |
 | [A VM moved onto a medium that it had given up](medium-changed-back.md) | fixed |
 | [A domain with shared memory in a plain file could not move at all](memory-in-a-plain-file-could-not-move.md) | fixed |
 | [A `migrate_cancel` in the switchover ran the guest without its disks](migrate-cancel-ran-a-guest-without-disks.md) | fixed |
@@ -56,12 +64,14 @@
 | [A VM that moved paused lost its firmware's variables](paused-vm-lost-its-flash.md) | fixed |
 | [A domain's memory is taken to be what it started with](plugged-memory-is-not-followed.md) | fixed |
 | [A destination with a poorer CPU crashed the guest](poorer-cpu-crashed-the-guest.md) | fixed |
+| [A guest ended up on another file that had taken its image's name](qemu-reopened-a-replaced-image.md) | fixed |
 | [`qom-set` swapped a disk behind the comparison of the disks](qom-set-swaps-a-disk-unnoticed.md) | fixed |
 | [A VM that reads a volume which another writes could not move](reader-of-a-shared-volume-stayed.md) | fixed |
 | [A guest that rebooted as its move began aborted QEMU](reboot-as-the-log-began-aborted-qemu.md) | fixed |
 | [A move that was refused spoilt the checkpoints of the domain that stayed](refused-domain-lost-its-checkpoints.md) | fixed |
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
+| [QEMU aborted if the room for its threads was taken in the pause](room-for-threads-was-taken.md) | fixed |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
 | [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |
 | [The dirty log missed what a SATA controller writes](sata-answers-not-logged.md) | fixed |
@@ -69,6 +79,7 @@
 | [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | fixed |
 | [A second QEMU wrote into a running VM's memory before it was refused](second-qemu-wrote-a-memory-file.md) | fixed |
 | [Settings that could not be put back at once never were](settings-never-put-back.md) | fixed |
+| [A base that was written by AIO or a mapping passed for touched](silent-write-passed-for-a-touch.md) | fixed |
 | [A smartcard made the stopped source write guest memory](smartcard-wrote-memory-after-the-save.md) | fixed |
 | [A user's `stop` just before the move's own aborted QEMU](stop-raced-the-save.md) | fixed |
 | [A `stop` during the switchover was undone](stop-was-undone.md) | fixed |

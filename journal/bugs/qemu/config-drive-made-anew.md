@@ -1,6 +1,6 @@
 # A domain whose config drive was made anew could never move
 
-**Fixed** for CDs, if the destination has today's agent and adapter. Cost: a guest that has such a CD mounted must mount it again.
+**Partly fixed.** The fix is for CDs, if the destination has today's agent and adapter. Cost: a guest that has such a CD mounted must mount it again.
 
 **How it showed.** A manager made the config drive anew at the destination, and the two ISOs differed in their time of creation. The move was refused. No flag and no permission let QEMU's own migration carry it, though that moves it on a host without pageferry.
 

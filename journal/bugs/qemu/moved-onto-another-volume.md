@@ -1,6 +1,6 @@
 # A VM was moved onto another volume of the same size
 
-**Fixed** for volumes that have an identity, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage.
+**Partly fixed.** The fix is for volumes that have an identity, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage.
 
 **How it showed.** A move onto another NBD export or RBD image completed, and the guest read other data. A stale `/dev/sdX` in the destination's XML could reach another tenant's volume. Two hosts' own files passed too if they had one inode number, which is likely on hosts that were installed alike. So did a host's own copy of a shareable volume that differed between the samples.
 

@@ -7,6 +7,7 @@
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
 | [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | partly fixed |
 | [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | partly fixed |
+| [`abandon` was accepted, and the move still waited for it](abandon-raced-the-attempts-record.md) | fixed |
 | [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
 | [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
 | [A rollout counted a move as failed, or not at all, though its VM had arrived](arrived-move-counted-as-failed.md) | fixed |
@@ -55,6 +56,7 @@
 | [A guest that powered off from the pause on was called lost](power-off-in-postcopy-is-called-lost.md) | fixed |
 | [A VM that its tenant powered off in precopy was called lost](power-off-in-precopy-was-called-lost.md) | fixed |
 | [A destination's progress fell to 0 on a `retry`](progress-falls-on-a-retry.md) | fixed |
+| [The reasons for "no fence" misled, and a local disk got no warning](reasons-for-no-fence-misled.md) | fixed |
 | [A destination waits for ever for a `retry` on a source that has rebooted](rebooted-source-said-to-keep-a-vm.md) | fixed |
 | [A restarted agent listed no VM while one ran](restarted-agent-listed-no-vms.md) | fixed |
 | [A scrape from another machine was cut short](scrape-cut-short.md) | fixed |
@@ -68,5 +70,6 @@
 | [The time left jumps after a restart of the agent](time-left-jumps-after-a-restart.md) | fixed |
 | [The command exited with 0 when its output could not be written](unwritten-output.md) | fixed |
 | [`cancel` says that a VM stays at the source, which it has left](vm-said-to-stay-that-had-left.md) | fixed |
+| [`status` calls a sound agent out of reach while the VMM here reads a base](vmm-at-work-called-an-outage.md) | fixed |
 | [A watch without a planner outlasted both `--patience` and `--deadline`](watch-outlasts-its-patience.md) | fixed |
 | [The wire's page said that a VM with a manager gets no second attempt](wire-page-denied-second-attempts.md) | fixed |

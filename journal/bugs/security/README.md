@@ -16,6 +16,7 @@
 | [A QEMU that lacked one symbol sent memory in the clear](cleartext-by-missing-symbol.md) | fixed |
 | [A domain that pageferry does not support moved in the clear unasked](cleartext-for-what-is-unsupported.md) | fixed |
 | [One QEMU's command line makes the planner hang up on its host](command-line-silences-a-host.md) | fixed |
+| [Copied disks crossed in the clear](copied-disks-crossed-in-the-clear.md) | fixed |
 | [One stranger held the thread that accepts lanes](empty-tls-records.md) | fixed |
 | [The first revocation revoked nothing](first-revocation.md) | fixed |
 | [Four empty VMs keep all others from booting](four-empty-vms-fill-a-host.md) | fixed |

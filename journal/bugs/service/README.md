@@ -4,8 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | partly fixed |
-| [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | partly fixed |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
@@ -18,6 +16,7 @@
 | [`pageferry_attach()` just after `pageferry_detach()` is refused at times](attach-just-after-a-detach-is-refused.md) | fixed |
 | [A cancel during the launch left a named file's huge pages reserved](cancelled-launch-keeps-huge-pages.md) | fixed |
 | [`check` said "ready" where no domain could attach](check-did-not-try-qemu.md) | fixed |
+| [`check` said "ready" of a host whose agent could move nothing](check-knew-only-the-files.md) | fixed |
 | [`check` gave ten years to a certificate that expired tomorrow](check-missed-an-expiry.md) | fixed |
 | [`check` said "ready" of a host that could take no VM](check-tried-only-as-root.md) | fixed |
 | [An edited `move-domain` stopped the upgrade](edited-move-domain-stopped-an-upgrade.md) | fixed |
@@ -43,6 +42,7 @@
 | [Two agents could share a `state_dir`](shared-state-dir.md) | fixed |
 | [A shutdown does not find a socket whose key is quoted](shutdown-calls-the-wrong-socket.md) | fixed |
 | [A shutdown goes ahead in postcopy once ten agents have failed to start](shutdown-gives-up-on-the-agent.md) | fixed |
+| [An orderly shutdown did not wait for postcopy](shutdown-in-postcopy.md) | fixed |
 | [An orderly shutdown killed a domain in postcopy](shutdown-killed-an-arriving-domain.md) | fixed |
 | [A shutdown missed a postcopy that only a stalled VMM knew of](shutdown-misses-a-stalled-vmm.md) | fixed |
 | [Configurations, certificates and etcd as sites have them got the wrong complaint, or none](site-setups-named-the-wrong-fault.md) | fixed |

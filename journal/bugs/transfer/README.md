@@ -31,6 +31,7 @@
 | [Lines of a description were not compared](lines-of-a-description-not-compared.md) | fixed |
 | [One fault of its load left a paused VM behind another's storm](load-that-faults-starves-the-pause.md) | fixed |
 | [Postcopy sent the same chunks for ever on a long path](long-path-sends-for-ever.md) | fixed |
+| [A write that tracking missed was silent](missed-write-was-silent.md) | fixed |
 | [Each new downtime woke the source of a move that had ended](new-downtime-woke-an-ended-move.md) | fixed |
 | [Every pass but the first said that nothing was left of it](nothing-left-in-a-later-pass.md) | fixed |
 | [One failed call of the userfaultfd was never repeated](one-failed-userfaultfd-call-froze-a-vm.md) | fixed |
