@@ -1,5 +1,7 @@
 #include "vmm/libvirt/logbook.h"
 
+#include <utility>
+
 #include "os/random.h"
 #include "os/wall_clock.h"
 
@@ -8,6 +10,7 @@ namespace pageferry::libvirt {
 using vmm::Facts;
 
 void Logbook::begin(std::string destination) {
+  report_held_ending();
   if (is_with_qemu()) advance(Stage::kUnknown, "libvirt has begun another move");
   attempt_ = {.id = draw_random<uint64_t>(),
               .destination = std::move(destination),
@@ -29,27 +32,32 @@ void Logbook::give_up(std::string_view why, bool was_cancelled) {
 // libvirt recovers a postcopy that has paused, so that has not ended.
 void Logbook::handle_event(const std::string& name, const std::string& status) {
   if (name == "SHUTDOWN" || name == "RESUME") is_shut_down_ = name == "SHUTDOWN";
+  if (name == "RESUME") report_held_ending();
   if (name == "RESUME" && is_in(Stage::kSent))
     advance(Stage::kFailed, "all of it was sent, but libvirt has run it here again");
   if (!is_with_qemu()) return;
   bool in_postcopy = is_in(Stage::kPostcopy);
   if (status == "postcopy-active") advance(Stage::kPostcopy);
   if (status == "completed") advance(in_postcopy ? Stage::kMoved : Stage::kSent);
-  if (status == "failed" || status == "cancelled") {
-    advance(in_postcopy          ? Stage::kUnknown
-            : status == "failed" ? Stage::kFailed
-                                 : Stage::kCancelled,
-            in_postcopy ? "its postcopy has broken off" : "");
+  if (status != "failed" && status != "cancelled") return;
+  if (in_postcopy) return advance(Stage::kUnknown, "its postcopy has broken off");
+  const Stage ending = status == "failed" ? Stage::kFailed : Stage::kCancelled;
+  if (is_shut_down_ && is_in(Stage::kCopying)) {
+    held_ending_ = Ending{.stage = ending};
+  } else {
+    advance(ending);
   }
 }
 
 void Logbook::handle_error(std::string_view why) {
+  if (held_ending_ && held_ending_->stage == Stage::kFailed) held_ending_->error = why;
   if (attempt_ && attempt_->stage == Stage::kFailed && attempt_->error.empty())
     advance(Stage::kFailed, why);
 }
 
 // After a success libvirt ends this QEMU instead, and after a failure it runs the domain first.
 void Logbook::handle_end_of_job() {
+  report_held_ending();
   if (is_in(Stage::kSent))
     advance(Stage::kUnknown, "all of it was sent, and libvirt has left this copy paused");
 }
@@ -58,6 +66,11 @@ void Logbook::handle_end_of_job() {
 void Logbook::handle_exit() {
   if (is_shut_down_ && is_in(Stage::kSent)) advance(Stage::kMoved);
   if (is_shut_down_ && is_in(Stage::kCopying)) advance(Stage::kShutDown);
+}
+
+void Logbook::report_held_ending() {
+  if (auto held = std::exchange(held_ending_, std::nullopt); held && is_in(Stage::kCopying))
+    advance(held->stage, held->error);
 }
 
 void Logbook::advance(Stage stage, std::string_view error) {

@@ -29,14 +29,22 @@ class Logbook {
 
  private:
   using Stage = vmm::Attempt::Stage;
+  struct Ending {
+    Stage stage;
+    std::string error;
+  };
 
   bool is_with_qemu() const { return attempt_ && attempt_->is_qemus && !attempt_->has_ended(); }
   bool is_in(Stage stage) const { return is_with_qemu() && attempt_->stage == stage; }
+  void report_held_ending();
   void advance(Stage stage, std::string_view error = {});
 
   Domain& domain_;
   std::optional<vmm::Attempt> attempt_;
   bool is_shut_down_ = false;
+  // A QEMU that exits breaks its own migration, and may call that failed or cancelled. So an ending
+  // of precopy that follows a shutdown is reported only once QEMU is seen to stay.
+  std::optional<Ending> held_ending_;
 };
 
 }  // namespace pageferry::libvirt

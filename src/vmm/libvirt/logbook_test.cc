@@ -80,6 +80,35 @@ TEST_F(Logging, CallsNothingHarmlessInPostcopy) {
   EXPECT_EQ(last().stage, kShutDown);
 }
 
+TEST_F(Logging, CallsADomainShutDownEvenIfItsExitBreaksTheMigration) {
+  for (const char* status : {"failed", "cancelled"}) {
+    migrate_natively({"active"});
+    qemu_sends({{"event", "SHUTDOWN"}});
+    qemu_shows(status);
+    EXPECT_EQ(last().stage, kCopying);
+    dialogue.handle_exit();
+    EXPECT_EQ(last().stage, kShutDown);
+  }
+}
+
+TEST_F(Logging, ReportsAFailureAfterAShutdownIfQemuStays) {
+  auto fail_after_shutdown = [&] {
+    migrate_natively({"active"});
+    qemu_sends({{"event", "SHUTDOWN"}});
+    qemu_shows("failed");
+  };
+  fail_after_shutdown();
+  qemu_sends({{"event", "RESUME"}});  // libvirt reboots the guest.
+  EXPECT_EQ(last().stage, kFailed);
+
+  fail_after_shutdown();
+  qemus_reply = success({{"status", "failed"}, {"error-desc", "Broken pipe"}});
+  command("query-migrate");
+  set_capabilities({});
+  EXPECT_EQ(last().stage, kFailed);
+  EXPECT_EQ(last().error, "Broken pipe");
+}
+
 TEST_F(Logging, KeepsQemusReasonAndOnlyTheLatest) {
   for (size_t i = 0; i < 2 * vmm::Facts::kMostAttempts; ++i) migrate_natively({"failed"});
   qemus_reply = success({{"status", "failed"}, {"error-desc", "Broken pipe"}});
