@@ -671,7 +671,8 @@ def test_a_domain_that_has_run_again_at_its_source_never_goes_to_who_gave_it_bac
         alpha.agent.pause()
         reader.kill()
         since = time.time()
-    wait_until(lambda: vcpus.has_run(alpha, since), "the domain to run at the source")
+    wait_until(lambda: vcpus.has_run(alpha, since), "QEMU to start the domain at the source")
+    domain.audit()  # QEMU logs the start before the fence, the ledger and the guest see it.
     alpha.kill_qemu("db1")
     wait_until(lambda: not alpha.qemu("db1"), "QEMU to die")
     alpha.agent.resume()
