@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from counting import Counting
+from fenced import drop_reservations
 from images import long_chain
 from relay import Relay
 from rig import RigError, wait_until
@@ -23,6 +24,7 @@ def test_a_copy_on_a_long_chain_is_stale_after_a_boot_on_a_third_host(rig, a, b,
         move = a.migrate("db1", relay, precopy_passes=1).id
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
         a.wait(move, lambda now: now.remaining_bytes == 0)
+        drop_reservations()
         fresh = Counting(rig, rig.host("c"), qemu, *options)
         fresh.await_counting()
         fresh.process.signal(15)
