@@ -6,7 +6,6 @@ import pytest
 from counting import Counting
 from fenced import end, refusal_of_a_boot
 from images import drive, image, move
-from known import known_issue, the_known_issue
 from qemu.versions import QEMU
 from rig import wait_until
 
@@ -22,6 +21,11 @@ def mirror(vm, device, new):
     wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
     vm.monitor.execute("block-job-complete", {"device": device})
     wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
+
+
+def list_disks(vm):
+    """The fence does that at each `cont`."""
+    vm.monitor.execute("stop"), vm.monitor.execute("cont")
 
 
 def changed(rig, vm, change):
@@ -55,10 +59,26 @@ def test_no_boot_on_an_image_that_the_vm_had_left_before_its_departure(rig, a, b
     assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
 
 
-@known_issue("nothing is written to an image that a mirror has left")
 def test_no_boot_on_an_image_that_the_vm_has_left_since_its_departure(rig, a, b):
     Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
-    changed(rig, moved(rig, a, b, first), mirror)
+    vm = moved(rig, a, b, first)
+    in_use = os.getxattr(first, "user.pageferry.fence")
+    changed(rig, vm, mirror)
+    wait_until(lambda: os.getxattr(first, "user.pageferry.fence") != in_use, "the old image's mark")
     b.kill()
-    with the_known_issue():
-        refusal_of_a_boot(rig, a, QEMU, *drive(first))
+    assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
+
+
+def test_a_failover_on_the_image_that_a_cancelled_mirror_was_to_leave(rig, a, b):
+    Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
+    vm = moved(rig, a, b, first)
+    device = vm.monitor.execute("query-block")[0]["device"]
+    job = {"device": device, "target": str(rig.directory / "new"), "sync": "full"}
+    vm.monitor.execute("drive-mirror", job)
+    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
+    list_disks(vm)
+    vm.monitor.execute("block-job-cancel", {"device": device})
+    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the job's end")
+    list_disks(vm)
+    b.kill(), end(vm)
+    Counting(rig, a, QEMU, *drive(first)).await_counting()

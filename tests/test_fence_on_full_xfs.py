@@ -9,7 +9,7 @@ import pytest
 from bare_domains import firmware_only
 from counting import Counting
 from fenced import end, loaded, refusal_of_a_boot, why_no_fence
-from libvirt import Cloud, Move
+from libvirt import Cloud, Move, VirshError
 from qemu.versions import QEMU
 from rig import RigError, wait_until
 from rig.units import MiB
@@ -88,13 +88,34 @@ def test_a_boot_is_refused_if_it_would_leave_a_stopped_guest_fresh(rig, a, b, im
     stopped.await_counting()
 
 
-def test_qemus_own_migration_of_a_domain_completes(rig, image):
-    """Private memory makes it QEMU's migration."""
-    cloud = Cloud(rig, qemu_user="root")
-    alpha, beta = cloud.hosts("alpha", "beta")
+def domain_on(cloud, image):
+    """Private memory makes its moves QEMU's."""
     source = f"<source file='{image}'><seclabel model='dac' relabel='no'/></source>"
     disk = f"<disk type='file'><driver type='raw'/>{source}<target dev='vda'/></disk>"
-    domain = firmware_only(cloud, mib=64, memory="private", devices=disk)
+    return firmware_only(cloud, mib=64, memory="private", devices=disk)
+
+
+def test_qemus_own_migration_of_a_domain_completes(rig, image):
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = domain_on(cloud, image)
     fill_the_storage_of(image)
     Move(domain, alpha, beta).succeed()
     assert beta.state("db1") == "running (migrated)"
+
+
+def test_a_saved_domain_is_stale_after_a_restore_that_could_not_be_marked(rig, image):
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, _ = cloud.hosts("alpha", "beta")
+    domain_on(cloud, image)
+    alpha.virsh("save", "db1", first := cloud.storage / "first")
+    neighbour, old_mark = fill_the_storage_of(image), os.getxattr(image, ATTRIBUTE)
+    alpha.virsh("restore", first)
+    alpha.virsh("save", "db1", second := cloud.storage / "second")
+    assert os.getxattr(image, ATTRIBUTE) == old_mark
+    neighbour.unlink()
+    image.read_bytes()  # As a backup does.
+    with pytest.raises(VirshError, match="this copy is stale"):
+        alpha.virsh("restore", first)
+    alpha.virsh("restore", second)
+    assert alpha.state("db1").startswith("running")

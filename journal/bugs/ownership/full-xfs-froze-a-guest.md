@@ -20,6 +20,13 @@ A boot is still refused where the missing write could leave another copy fresh: 
 
 **Weighed, and not built.** Blocks kept past the image's end and freed on demand: a neighbour that is waiting for room takes them first, and it changes the user's file.
 
-**What is left.** A VMM other than QEMU still waits or is refused. A file from `virsh save` stays fresh if its restored domain ends before there is room.
+**A hole that this opened.** A file from `virsh save` stayed fresh if its restored domain ended before there was room, so it could be restored again on changed disks. The QEMU that owes the write now sets the image's time of access a year ahead, with the state's digest in the nanoseconds. A restore of that very state is then refused. The time is set back once the mark is written.
+
+| not chosen | why |
+| --- | --- |
+| To refuse a saved state if the image was modified after the save | A `touch` or `qemu-img snapshot -c` in the days that a domain lies saved would refuse a sound one |
+| To refuse the first restore | It cannot be told from QEMU's own migration, whose guest has nowhere else to go |
+
+**What is left.** A VMM other than QEMU still waits or is refused. Only the image's owner or root can set such a time, and `strictatime` or a `touch` erases it. The saved file then stays fresh until the VM's next run is marked.
 
 **Tests.** [test_fence_on_full_xfs.py](../../../tests/test_fence_on_full_xfs.py), on a real XFS.

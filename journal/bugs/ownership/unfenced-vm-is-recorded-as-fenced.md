@@ -26,7 +26,11 @@ One fact decides: has a VMM kept this mark since the VM left? The record now has
 | A counter that the VM carries from mark to mark | It needs no clock, but the agent would have to get it from the VMM, which b1b81e6d's cannot tell |
 | The entry for the time of a save, for both | b1b81e6d refuses a state that the mark does not name if that time is later than the move's start. A new kind of entry refuses nothing there |
 
-**What is left.** An image that a mirror has left *after* the departure names the move, and so passes. To write to it as it is left would wait for storage that may be hanging, which is often why it was left.
+**The fifth.** An image that a mirror had left *after* the departure named the move, and so passed. To write to it seemed to need a wait for storage that may be hanging, which is often why it was left. But nobody has to wait: a thread of its own adds an entry that says "left", and that holds until the VM's next copy there.
+An image is left once it is neither a disk nor in a backing chain. So a mirror, a commit, a stream and an unplug leave one, and a snapshot or a cancelled mirror does not. A stale copy writes nothing, nor does a QEMU that has closed its disks to exit. The write is dropped if the VM has come back to the image first.
+The entry makes no copy stale. It only has the boot ask the other hosts, as a VM without a fence does. b1b81e6d passes over it.
+
+**What is left.** The entry comes up to 2 s after the job's end, and cannot be written to an image that QEMU can no longer open. That is an RBD image, failed storage, or a file that libvirt has given back to root by then. Neither of the last two was staged.
 A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
 
-**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/test_departures.py). [test_failover_after_changes.py](../../../tests/test_failover_after_changes.py), whose last is expected to fail, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.
+**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/test_departures.py). [test_failover_after_changes.py](../../../tests/test_failover_after_changes.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.

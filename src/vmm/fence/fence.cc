@@ -9,6 +9,7 @@
 
 #include "base/vm_spec.h"
 #include "os/wait.h"
+#include "vmm/fence/left_image.h"
 
 namespace pageferry::fence {
 namespace {
@@ -97,6 +98,15 @@ void Fence::set_disks(const std::vector<std::string>& paths,
     if (place.file->kind() != Kind::kImage || is_among(paths, place)) continue;
     place.file->unlock();
     place.file = open_image(Kind::kBackingImage, place.file->path());
+  }
+  // A stale copy cannot tell which images the VM has now, and a QEMU that exits lists none.
+  const bool knows_disks =
+      has_copy_ && (runs || !paths.empty()) &&
+      std::ranges::none_of(places_, [](auto& one) { return one.stale_on.has_value(); });
+  for (const Place& place : places_) {
+    if (knows_disks && place.file->kind() == Kind::kBackingImage && place.file->is_file() &&
+        !is_among(paths, place) && !is_among(backing, place))
+      mark_as_left(place.file->path(), vm_, place.last_seen);
   }
   std::erase_if(places_, [&](const Place& place) {
     return place.file->kind() == Kind::kBackingImage && !place.stale_on &&
@@ -444,6 +454,9 @@ Result<> Fence::follow_stream(std::span<const std::byte> name) {
     if (entry != nullptr && entry->is_stale != 0) {
       place.entry = OwnEntry(vm_, place.entry.whole_lock());
       place.entry.set_digest(digest);
+    } else if (entry != nullptr && place.file->is_file() && place.file->kind() == Kind::kImage &&
+               is_stamped_as_stale(place.file->path(), digest)) {
+      place.stale_on = place.file->file_system();
     }
     return learn(place, mark);
   });

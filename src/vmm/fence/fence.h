@@ -151,7 +151,8 @@ class Fence {
     Mark last_seen;
     bool names_copy = false;
     bool owes_flush = false;
-    bool owes_run = false;  // The mark calls others fresh although this copy has run.
+    bool owes_run = false;    // The mark calls others fresh although this copy has run.
+    bool is_stamped = false;  // By stamp_as_stale(), for that reason.
     bool is_lent = false;
     bool is_suspected = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.

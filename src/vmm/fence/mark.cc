@@ -160,7 +160,17 @@ bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
   });
 }
 
+bool Mark::was_left(uint32_t vm) const {
+  for (const Entry& one : entries_) {
+    if (one.vm != vm) continue;
+    if (one.copy.digest == Copy::kLeft) return true;
+    if (one.copy.digest == 0 || is_saved(one) || one.copy.digest == Copy::kStopped) break;
+  }
+  return false;
+}
+
 bool Mark::was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const {
+  if (was_left(vm)) return false;
   return std::ranges::any_of(entries_, [&](const Entry& one) {
     if (one.vm != vm) return false;
     if (tells_time(one)) return unix_ms != 0 && time_in(one) > unix_ms;
@@ -210,6 +220,7 @@ uint64_t Mark::draw_number(uint32_t random, WholeLock whole_lock, uint64_t id) c
 
 // Whether the entry only serves to refuse a copy that is stale.
 bool Mark::is_past(const Entry& entry) const {
+  if (entry.copy.digest == Copy::kLeft) return !was_left(entry.vm);
   return entry.is_stale != 0 && !tells_time(entry) &&
          &entry != find(entry.vm, {.digest = Copy::kStopped});
 }
@@ -271,11 +282,9 @@ void Mark::note_loan(uint32_t vm) {
   entries_[index_of(vm, loan)].is_stale = 0;
 }
 
-void Mark::note_stopped(uint32_t vm) {
-  const Copy entry{draw_number(0, {}), Copy::kStopped};
-  note(vm, entry);
-  entries_[index_of(vm, entry)].is_stale = 1;
-}
+void Mark::note_stopped(uint32_t vm) { note_fact(vm, entries_.end(), Copy::kStopped); }
+
+void Mark::note_left(uint32_t vm) { note_fact(vm, entries_.end(), Copy::kLeft); }
 
 void Mark::note_below(uint32_t vm, uint64_t digest, uint32_t copies) {
   note_fact(vm, std::ranges::find_if(entries_, tells_of_below(vm)),

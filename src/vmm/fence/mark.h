@@ -30,6 +30,8 @@ struct Copy {
   static constexpr uint64_t kTimeOfSave = 10;
   // In the lowest four bits: see Mark::note_time_of_entry().
   static constexpr uint64_t kTimeOfEntry = 12;
+  // No copy either: see Mark::note_left().
+  static constexpr uint64_t kLeft = 16;
 
   explicit operator bool() const { return number != 0 || digest != 0; }
   bool operator==(const Copy&) const = default;
@@ -84,7 +86,7 @@ class Mark {
   // Whether note_time_of_save() has been told of a later time.
   bool shows_save_since(uint32_t vm, uint64_t unix_ms) const;
   // Whether a VMM has kept this mark for the VM in that move, which began at that time, or later.
-  // With no move, any counts. A time of 0 is unknown.
+  // With no move, any counts. A time of 0 is unknown. False if the VM has left the image since.
   bool was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
   bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
@@ -107,6 +109,8 @@ class Mark {
   void note_loan(uint32_t vm);
   // The VM has come to a VMM that keeps this mark, and has not run there. It makes nothing stale.
   void note_stopped(uint32_t vm);
+  // The VM has gone on without this image. This holds until the VM's next copy or note_stopped().
+  void note_left(uint32_t vm);
   // The sum of count_copies() over the backing images, as the state with that digest was saved.
   void note_below(uint32_t vm, uint64_t digest, uint32_t copies);
   // When this image had last changed as the state with that digest was saved. Nobody may write it
@@ -133,6 +137,7 @@ class Mark {
 
   size_t index_of(uint32_t vm, Copy copy) const;
   void note_time(uint32_t vm, uint64_t kind, uint64_t unix_ms);
+  bool was_left(uint32_t vm) const;
   bool is_past(const Entry& entry) const;
   Need need_of(const Entry& entry, uint32_t writer) const;
   size_t least_needed(uint32_t writer) const;

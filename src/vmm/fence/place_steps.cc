@@ -1,6 +1,7 @@
 // What a Fence does at one place. fence.cc has the order of these steps.
 
 #include <algorithm>
+#include <utility>
 
 #include "vmm/fence/fence.h"
 
@@ -104,7 +105,15 @@ Result<> Fence::note_run_at(Place& place) const {
     if (place.is_lent) mark.note_loan(vm_);
   });
   place.owes_run = !noted && place.owes_flush;
-  if (place.owes_run && place.file->is_file()) touch(place.file->path());  // The others see that.
+  if (place.owes_run && place.file->is_file()) {  // The other copies see the file's times.
+    if (const Mark::Entry* saved = place.last_seen.find_pause(vm_)) {
+      place.is_stamped = stamp_as_stale(place.file->path(), saved->copy.digest);
+    } else {
+      touch(place.file->path());
+    }
+  } else if (noted && std::exchange(place.is_stamped, false)) {
+    remove_stamp(place.file->path());
+  }
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&
       place.file->is_open() && !place.is_left_unguarded)
