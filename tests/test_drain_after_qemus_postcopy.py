@@ -44,8 +44,8 @@ def test_the_destinations_libvirtd_stalls_as_postcopy_begins(rig, orderer, libvi
     if libvirtd == "goes on":
         wait_until(lambda: operate("drain", "alpha").returncode == 0, "the drain", every=0.2)
         assert beta.state("db1").startswith("running")
+        assert alpha.agent.wait(move.id).outcome == "completed"
         return
     drain = operate("drain", "alpha")
     assert drain.returncode == 13 and "db1 may have been lost" in drain.stdout
-    if command:
-        assert alpha.agent.wait(move.id).outcome == "unknown"
+    assert alpha.agent.wait(move.id).outcome == "unknown"

@@ -64,6 +64,7 @@ pageferry_library(agent
     libvirt/libvirt_control.cc
     libvirt/libvirtd.cc
     libvirt/order_file.cc libvirt/ordered_move.cc
+    libvirt/postcopy_end.cc
     libvirt/postcopy_orders.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc

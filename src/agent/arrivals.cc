@@ -4,6 +4,7 @@
 
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/headroom.h"
+#include "agent/libvirt/postcopy_end.h"
 #include "agent/whereabouts.h"
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
@@ -132,6 +133,8 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
   const std::string vm(hello.vm.view());
   if (whereabouts::is_question(hello))
     return whereabouts::answer(host_, roster_, attendance_, hello, peer);
+  if (auto answer = postcopy_end::answer(Domains(host_.config.libvirt.run_dir), hello))
+    return answer;
   Result<wire::Prospect> known = prospect_for(host_, hello, peer);
   if (!known && known.error().kind == Error::Kind::kNotFound) return std::nullopt;
   if (!known) return reject(true, known.error().message);

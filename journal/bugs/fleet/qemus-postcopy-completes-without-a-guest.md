@@ -1,6 +1,6 @@
 # A drain succeeded over a domain that never ran after QEMU's own postcopy
 
-**Fixed.** That goes for drains, rollouts and the agent's own orders. `pageferry status` at the source still says `completed` of such a move that somebody else began. Cost: after QEMU's own postcopy a drain waits for the destination's next report.
+**Fixed.** Cost: after QEMU's own postcopy a drain waits for the destination's next report, and the source asks the destination before it says `completed`.
 
 **How it showed.** The destination's libvirtd stalls as postcopy begins, and is then restarted. Its successor ends the QEMU, which has all memory and has never run. The source's libvirtd ends its copy too. The source's agent said `completed`, and the drain exited with 0.
 
@@ -17,6 +17,20 @@
 
 **A hole in the first fix.** The new test still saw "drained" in 1 of 100 crowded runs, whose logs were not kept. An agent lists an exiting QEMU as running when neither that nor libvirtd answers, and the planner took that for a domain that had stayed. A unit test showed this path, and it is closed. A postcopy so short that the agent hears only of its end now counts too.
 
-**What stays.** The source is believed if no planner saw the waiting QEMU, if its agent was down throughout the move, or if that agent is b1b81e6d's.
+**The source's own word.** Of a move that somebody else began, `pageferry status` still said `completed`. The source's agent now keeps such a postcopy open, and asks the destination's agent every 200 ms. That says "not yet" while its libvirtd is silent or has the incoming job, and "gone" if that libvirtd has restarted during the move and lacks the domain. The outcome is `unknown` after "gone", or 30 s after the source's libvirt has finished without the destination's.
+The question is a dry run's hello, so an agent of b1b81e6d answers it without objecting. Any such answer, or none in 3 s, leaves QEMU's word.
 
-**Tests.** `test_the_destinations_libvirtd_stalls_as_postcopy_begins`, the suite `CompletedByQemu`, and `DomainFate.QemusPostcopyIsUnknownIfItsOrderHasFailed`.
+Nothing at the source alone tells the two endings apart. Each was recorded twice with and twice without `--p2p`, on libvirt 9.0:
+
+| at the source | sound | lost |
+| --- | --- | --- |
+| Commands on QEMU's monitor after `completed` | one `query-migrate` | the same |
+| The lifecycle event | Stopped Migrated | the same |
+| `memory_remaining` in the event `job-completed` | 0 | 0. The guess was that it would be out of date |
+| `time_elapsed_net` in that event | there | missing. But it is a difference of two hosts' clocks, so it was not trusted |
+
+A missing domain alone is no objection, since a sound one may have been shut down or moved on before the question.
+
+**What stays.** The source says `completed` if it cannot ask an agent of today's at the destination's address, as after a tunnelled move, or if the domain goes by its UUID. A drain then finds the loss if a planner saw the waiting QEMU.
+
+**Tests.** `test_the_destinations_libvirtd_stalls_as_postcopy_begins`, the suite `CompletedByQemu`, `Attempts.OfQemusPostcopyEndByTheDestinationsAnswer`, and `DomainFate.QemusPostcopyIsUnknownIfItsOrderHasFailed`.

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPatience = 5s;
 // A QEMU at the destination may have yet to reach its agent, which may just have restarted.
 constexpr Duration kPatienceForQemu = 4s;
+constexpr Duration kPatienceForObjection = 3s;
 constexpr Duration kAskAgainAfter = 100ms;
 
 Result<> check_fit(const wire::Prospect& prospect) {
@@ -88,6 +89,21 @@ Result<> give_key_to_destination(const Host& host, const std::string& vm,
   };
   PF_TRY(agree(host, address, kPatienceForQemu + kPatience, offer));
   return {};
+}
+
+std::string ask_for_objection(const Host& host, const wire::Hello& question,
+                              const std::string& address) {
+  std::string objection;
+  auto ask_once = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
+    Result<Inquiry> answer = ask(host, record, Channel::kBulk, question, rest);
+    if (answer) return answer;
+    const Error& error = answer.error();
+    if (error.kind != Error::Kind::kRefused && error.kind != Error::Kind::kPending) return answer;
+    objection = error.message;
+    return Inquiry{};
+  };
+  std::ignore = agree(host, address, kPatienceForObjection, ask_once);
+  return objection;
 }
 
 }  // namespace pageferry

@@ -18,4 +18,9 @@ Result<> give_key_to_destination(const Host& host, const std::string& vm,
                                  const std::array<uint8_t, 16>& domain, const wire::MoveKey& key,
                                  const std::string& address);
 
+// Sends `question` to the agent at that address, and returns the reason if that rejects it. It is
+// empty after any other answer, or none.
+std::string ask_for_objection(const Host& host, const wire::Hello& question,
+                              const std::string& address);
+
 }  // namespace pageferry

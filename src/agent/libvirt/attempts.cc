@@ -19,6 +19,7 @@ using Migrations = std::vector<v1::Migration>;
 
 constexpr Duration kBetweenSaves = 100ms;
 constexpr Duration kBetweenTries = 5s;
+constexpr std::string_view kUnknownPeer = "another host";
 
 v1::Outcome outcome_of(Stage stage) {
   if (stage < Stage::kMoved) return v1::OUTCOME_UNSPECIFIED;
@@ -38,7 +39,7 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   migration.set_id(to_string(MigrationId{attempt.id}));
   migration.set_role(v1::ROLE_SOURCE);
   migration.set_managed(true);
-  migration.set_peer(attempt.destination.empty() ? "another host" : attempt.destination);
+  migration.set_peer(attempt.destination.empty() ? std::string(kUnknownPeer) : attempt.destination);
   migration.set_mover(attempt.is_qemus ? v1::MOVER_QEMU : v1::MOVER_NONE);
   migration.set_mover_reason(printable(attempt.obstacle));
   migration.set_phase(phase_of(attempt.stage));
@@ -55,6 +56,19 @@ v1::Migration describe(const vmm::Attempt& attempt) {
   int64_t ended = std::clamp(attempt.ended_unix_ms, started, std::max(started, unix_ms()));
   migration.set_total_s(seconds_between(started, ended));
   return printable(std::move(migration));
+}
+
+void reopen_to_ask_destination(v1::Migration& attempt) {
+  if (attempt.outcome() != v1::OUTCOME_COMPLETED || !attempt.used_qemus_postcopy() ||
+      attempt.peer() == kUnknownPeer)
+    return;
+  attempt.set_phase(v1::PHASE_POSTCOPY);
+  attempt.clear_outcome();
+  attempt.set_waiting_for("the destination's libvirtd to finish the move");
+}
+
+bool has_ended_postcopy(const v1::Migration& attempt) {
+  return attempt.used_qemus_postcopy() && attempt.progress() == 1;
 }
 
 // A time by the monotonic clock holds only for that.
@@ -130,6 +144,8 @@ void Attempts::note(const v1::Migration& attempt) {
     news.set_memory_bytes(known->memory_bytes());
     news.set_started_steady_ms(known->started_steady_ms());
     if (known->used_qemus_postcopy()) news.set_used_qemus_postcopy(true);
+    if (has_ended_postcopy(*known)) return false;  // Only note_answer() changes it now.
+    reopen_to_ask_destination(news);
     if (google::protobuf::util::MessageDifferencer::Equals(*known, news)) return false;
     *known = std::move(news);
     return true;
@@ -143,6 +159,24 @@ void Attempts::note_arrival(const std::string& vm) {
   close([&](const v1::Migration& one) { return one.vm() == vm; }, /*has_arrived=*/true);
 }
 
+bool Attempts::awaits_destination(const v1::Migration& attempt) {
+  return attempt.phase() != v1::PHASE_ENDED && has_ended_postcopy(attempt);
+}
+
+void Attempts::note_answer(const v1::Migration& attempt, const std::string& objection) {
+  all_.with([&](Migrations& all) {
+    for (v1::Migration& one : all) {
+      if (one.id() != attempt.id() || one.vm() != attempt.vm()) continue;
+      one.set_phase(v1::PHASE_ENDED);
+      one.set_outcome(objection.empty() ? v1::OUTCOME_COMPLETED : v1::OUTCOME_UNKNOWN);
+      one.set_reason(objection);
+      one.clear_waiting_for();
+    }
+  });
+  is_saved_ = false;
+  bell_.ring();
+}
+
 void Attempts::close_all_but(std::span<const v1::Vm> domains, int64_t listed_unix_ms) {
   close([&](const v1::Migration& one) {
     return one.started_unix_ms() < listed_unix_ms &&
@@ -153,7 +187,7 @@ void Attempts::close_all_but(std::span<const v1::Vm> domains, int64_t listed_uni
 void Attempts::close(const std::function<bool(const v1::Migration&)>& is_meant, bool has_arrived) {
   all_.with([&](Migrations& all) {
     for (v1::Migration& one : all) {
-      if (one.phase() == v1::PHASE_ENDED || !is_meant(one)) continue;
+      if (one.phase() == v1::PHASE_ENDED || awaits_destination(one) || !is_meant(one)) continue;
       one.set_phase(v1::PHASE_ENDED);
       one.set_outcome(has_arrived ? v1::OUTCOME_COMPLETED : v1::OUTCOME_UNKNOWN);
       if (has_arrived) {
@@ -164,6 +198,7 @@ void Attempts::close(const std::function<bool(const v1::Migration&)>& is_meant, 
         one.set_reason("its QEMU has gone, and no agent has heard that the domain has arrived");
       }
       one.clear_waiting_for();
+      reopen_to_ask_destination(one);
       is_saved_ = false;
       bell_.ring();
     }

@@ -35,6 +35,10 @@ class Attempts {
   void note(const v1::Migration& attempt);
   // libvirtd says that the domain's destination has it. QEMU cannot tell that from `virsh destroy`.
   void note_arrival(const std::string& vm);
+  // QEMU's postcopy to a known address stays open after its end, until note_answer(). With an
+  // objection its outcome is unknown.
+  static bool awaits_destination(const v1::Migration& attempt);
+  void note_answer(const v1::Migration& attempt, const std::string& objection);
   // Nobody will tell the end of one that began before then, if its domain is not among these.
   void close_all_but(std::span<const v1::Vm> domains, int64_t listed_unix_ms);
 

@@ -79,6 +79,25 @@ TEST(Attempts, CountAsPostcopyUnlessTheEndOfPrecopyWasHeard) {
   }
 }
 
+TEST(Attempts, OfQemusPostcopyEndByTheDestinationsAnswer) {
+  for (const std::string objection : {"", "it is gone"}) {
+    ScratchDir dir;
+    Attempts attempts(dir / "kept.attempts");
+    vmm::Facts facts = told("db", 1, Stage::kPostcopy);
+    facts.attempts[0].destination = "127.0.0.1";
+    attempts.note(facts, 0);
+    facts.attempts[0].stage = Stage::kMoved;
+    attempts.note(facts, 0);
+    attempts.note_arrival("db");
+    attempts.close_all_but({}, unix_ms());
+    ASSERT_TRUE(Attempts::awaits_destination(attempts.all().at(0)));
+    attempts.note_answer(attempts.all().at(0), objection);
+    attempts.note(facts, 0);
+    EXPECT_EQ(attempts.all().at(0).outcome(),
+              objection.empty() ? v1::OUTCOME_COMPLETED : v1::OUTCOME_UNKNOWN);
+  }
+}
+
 TEST(Attempts, OfOneDomainDoNotPushOthersOut) {
   ScratchDir dir;
   Attempts attempts(dir / "kept.attempts");
