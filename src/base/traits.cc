@@ -18,6 +18,7 @@ constexpr std::string_view kNative = "cpu-is-native";
 constexpr std::string_view kLeftOut = "cpu-left-out";
 constexpr std::string_view kHostCpu = "host-cpu";
 constexpr std::string_view kObstacle = "=obstacle";
+constexpr std::string_view kDoubt = "=doubt";
 constexpr std::string_view kPending = "=pending";
 constexpr std::string_view kSetting = "=cpu ";
 constexpr std::string_view kDisk = "=disk ";
@@ -135,6 +136,8 @@ Traits Traits::parse(std::string_view text) {
       traits.host_cpu = words_in(value);
     } else if (name == kObstacle) {
       traits.obstacle = value;
+    } else if (name == kDoubt) {
+      traits.doubt = value;
     } else if (name == kPending) {
       traits.pending = value;
     } else if (line == kNoLendingLine.substr(1)) {
@@ -169,6 +172,7 @@ std::string Traits::text(size_t most) const {
   add(kLeftOut, fmt::format("{}", fmt::join(left_out, " ")));
   for (const auto& [name, value] : things) add(name, value);
   add(kObstacle, obstacle);
+  add(kDoubt, doubt);
   add(kPending, pending);
   for (const auto& [name, value] : cpu_settings) add(fmt::format("{}{}", kSetting, name), value);
   for (const auto& [name, disk] : disks) {

@@ -47,6 +47,8 @@ struct Traits {
 
   // Why the VM cannot leave this VMM now, or come to it.
   std::string obstacle;
+  // Why the VMM could not look for such an obstacle. A move goes on, and a dry run asks again.
+  std::string doubt;
   // What the VMM has yet to do before it can tell all. It is then asked again.
   std::string pending;
   // What the vCPUs have apart from features. Each that both VMMs tell has to be the same at the

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <future>
+#include <optional>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -12,11 +13,11 @@ namespace pageferry::qemu {
 // spares trouble which a later step would find too. It is for one thread at a time.
 class Errand {
  public:
-  // Runs `check` on a thread of that name, and returns its failure. Returns success if it has not
-  // ended within `patience`, if an earlier one still runs, or if no thread can be had. So `check`
-  // may outlive this call.
-  Result<> object_in_time(const char* name, Duration patience,
-                          std::move_only_function<Result<>()> check);
+  // Runs `check` on a thread of that name, and returns its result. If an earlier check still
+  // runs, it waits for that one instead. Returns nothing if the check has not ended within
+  // `patience`, or if no thread can be had. So `check` may outlive this call.
+  std::optional<Result<>> run_in_time(const char* name, Duration patience,
+                                      std::move_only_function<Result<>()> check);
 
  private:
   std::future<Result<>> under_way_;
