@@ -26,6 +26,7 @@
 | [`status` showed an earlier move as the one that QEMU had just made](earlier-move-passed-for-qemus-own.md) | fixed |
 | [pageferry-qemu ran itself for ever](emulator-ran-itself.md) | fixed |
 | [A destination that had been told to exit took the domain with it](exiting-destination-took-the-domain.md) | fixed |
+| [A domain that was destroyed in QEMU's own precopy ended as failed or unknown](exiting-qemu-broke-its-own-precopy.md) | fixed |
 | [A domain that the agent cannot look at passes for another](failed-look-passed-for-another-domain.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
 | [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |

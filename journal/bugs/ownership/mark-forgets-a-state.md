@@ -19,6 +19,10 @@ At first backing images were held to this too, though they never name a state, a
 **A file from `virsh save`** does not say when it was written, and so ran after about 30 later moves. Since the time covers the states of moves, a full mark now drops those first, down to the latest eight. The file's entry then outlasts any number of moves and boots.
 To give the file's own time to the rule above was weighed, and not built. The mark names no snapshot with memory, and is full after some 30 boots or moves. From then on, one move would bar the restore of every earlier snapshot. And a copy of the file has a new time.
 
+**A failed attempt,** in [a patch](mark-forgets-a-state.patch). A stream carries the guest's clock, so one entry can keep the range of the clocks of all streams that were ever noted. A full mark then refuses a stream in that range which it does not name.
+In unit tests, that refused the first of 100 saves and admitted the last. But it also refused two sound streams: a snapshot with memory from among those saves, and one that was saved without this mark, as for a block migration back onto an old image. A second range could spare the snapshots. Nothing spares the other, since the clock starts anew at each boot, and in postcopy that refusal would lose the VM.
+A whole cure needs a stream that says which mark has noted it. That takes a section of its own, which a QEMU without the adapter could not load.
+
 **What is left.** Such a file runs after about 20 later saves or migrations by QEMU itself, or after 30 moves by b1b81e6d's library.
 
 **Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py). The last two of [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), of which the second is expected to fail.
