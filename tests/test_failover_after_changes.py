@@ -69,6 +69,21 @@ def test_no_boot_on_an_image_that_the_vm_has_left_since_its_departure(rig, a, b)
     assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
 
 
+def test_a_failover_on_an_image_that_a_stopped_guest_has_come_back_to(rig, a, b):
+    def mirror_until_marked(new):
+        before = os.getxattr(first, "user.pageferry.fence")
+        mirror(vm, vm.monitor.execute("query-block")[0]["device"], new)
+        wait_until(lambda: os.getxattr(first, "user.pageferry.fence") != before, "a new entry")
+
+    Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
+    vm = moved(rig, a, b, first)
+    mirror_until_marked(rig.directory / "new")
+    vm.monitor.execute("stop")
+    mirror_until_marked(first)
+    b.kill(), end(vm)
+    Counting(rig, a, QEMU, *drive(first)).await_counting()
+
+
 def test_a_failover_on_the_image_that_a_cancelled_mirror_was_to_leave(rig, a, b):
     Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
     vm = moved(rig, a, b, first)

@@ -30,6 +30,8 @@ One fact decides: has a VMM kept this mark since the VM left? The record now has
 An image is left once it is neither a disk nor in a backing chain. So a mirror, a commit, a stream and an unplug leave one, and a snapshot or a cancelled mirror does not. A stale copy writes nothing, nor does a QEMU that has closed its disks to exit. The write is dropped if the VM has come back to the image first.
 The entry makes no copy stale. It only has the boot ask the other hosts, as a VM without a fence does. b1b81e6d passes over it.
 
+**A bug in that.** QEMU looked for the end of a job only while the guest ran. So a stopped guest that was mirrored back onto a former image left that marked "left" until its `cont`, and a failover needed an operator's word. It now looks whenever it holds its images and no move is saving it. That also marks a stopped guest's new image, and its former one as left.
+
 **What is left.** The entry comes up to 2 s after the job's end, and cannot be written to an image that QEMU can no longer open. That is an RBD image, failed storage, or a file that libvirt has given back to root by then. Neither of the last two was staged.
 A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
 

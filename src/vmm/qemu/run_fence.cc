@@ -156,7 +156,7 @@ Result<> RunFence::check_tables() {
 }
 
 Result<> RunFence::admit_write(ImageCommand command) {
-  if (link_.check() && runs_() && may_have_jobs_or_exports()) may_pivot_ = true;
+  if (link_.check() && may_have_jobs_or_exports()) may_pivot_ = true;
   if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
   if ((!has_tables_ && !command.reaches_raw_disks) || are_images_guarded()) return {};
@@ -297,13 +297,14 @@ void RunFence::keep_renewing() {
   is_renewing_ = start_thread("pf-fence", body).has_value();
 }
 
-// A failover needs a mark on the image that a mirror has brought. A `cont` finds it for itself.
+// A failover needs a mark on the image that a mirror has brought, even if the guest stands
+// still. A copy that is saved, or has yet to arrive, finds it at its `cont`.
 bool RunFence::may_have_pivoted() {
   if (!may_pivot_) return false;
   BigLock lock(qemu_);
   if (may_have_jobs_or_exports()) return false;
   may_pivot_ = false;
-  return runs_();
+  return runs_() || !(gate_.is_saving() || block_layer::has_inactive());
 }
 
 void RunFence::renew_or_stop() {

@@ -96,7 +96,7 @@ class RunFence final : public fence::Fence {
   std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
-  std::atomic<bool> may_pivot_ = false;    // A command has reached a running guest's block job.
+  std::atomic<bool> may_pivot_ = false;    // A command has reached a block job.
   // As last seen.
   std::atomic<bool> has_disks_ = false, has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
 };
