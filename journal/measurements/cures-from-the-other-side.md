@@ -53,4 +53,43 @@ On 6ae1a95c, 150 of the 152 cases that had shown the bugs, or were their control
 - A domain on NBD still runs twice after a start on a third host. NBD has [no fence](../../docs/limits.md#without-a-fence) without the directory. The same case passes on RBD.
 - A source still says `completed` if the destination's libvirtd dies as QEMU's own postcopy begins, in a move that `virsh` began. [The drain now tells of the loss](../bugs/fleet/qemus-postcopy-completes-without-a-guest.md).
 
-**Not tried.** Block devices, NFS, AppArmor, Linux guests, and anything after 6ae1a95c.
+**Not tried.** Block devices, NFS, AppArmor and Linux guests.
+
+## The later cures, and the faster data path
+A second reader did the same for 51c5b6c8, 57f6475a, 603da70d and 8f71a626, with the [faster data path](../decisions/porting-the-data-path.md) merged in. The recorders now also mirror back onto former images.
+No guest read a wrong byte. One cure refused a sound failover, which is mended.
+
+| programs | runs | orders | faults | moves | mirrors, and those onto a former image | snapshots | commits | saves with a restore |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e228758c with the data path, before the relay of stripes | 7 | 768 | 154 | 280 | 84, 47 | 51 | 34 | 59 |
+| With that relay, beside b1b81e6d | 2 | 143 | 33 | 44 | 13, 7 | 15 | 11 | 7 |
+| e228758c with the mend below, and the old data path | 3 | 123 | 36 | 41 | 11, 2 | 10 | 3 | 7 |
+
+The first seven cover `pageferry run`, libvirt 9 and 11, RBD, copied disks and hosts of b1b81e6d. On those programs the cell was upgraded from b1b81e6d again, under 28 faults. All 10 drains and 7 rollouts exited with 0, and none of the 35 grants was over a VM.
+
+| what was refused | verdict |
+| --- | --- |
+| A mirror of a domain that was restored paused, on QEMU 10: "Inactive ... can't be a backing child" | QEMU's own. It did the same twice without pageferry |
+| `pageferry migrate` of a domain that was restored paused and whose next move was cancelled: "a move has left it paused" | b1b81e6d's agent said that, since libvirt shows `paused (migrating)`. Today's has that check too, and was not tried. The domain stays whole |
+
+| aimed at | ordinary work | result |
+| --- | --- | --- |
+| The entry "left" | A mirror back, and a failover with the other agent dead. Onto the old file, a new one or a link, five times over, by b1b81e6d's QEMU, and with a stopped guest. Today's programs or b1b81e6d's boot it | 12 of 13 work. **A guest that stayed stopped needed an operator's word.** [Mended](../bugs/ownership/unfenced-vm-is-recorded-as-fenced.md) |
+| The same | A boot on the former image, a move and a failover, by both ages: as it is, under an overlay, copied by `cp -a`, or overwritten by a backup or by the new image | 12 of 12 |
+| The time of access on a full XFS | The right state is restored and moved, also by b1b81e6d, after `cp -a`, with a backup from `cp -a` or `tar`, with file times that are 400 days off, after `--paused`, and without the mark. And a boot | 11 of 11. Only the state that the nanoseconds name is refused. The host's clock itself was not changed |
+| The question after QEMU's postcopy | b1b81e6d at either end, `--dname`, a destination's agent that is dead or stalled, and a `destroy` or a restart of libvirtd straight afterwards | 8 of 8 are `completed`, within 0.3 s, or 2.8 s with the stalled agent |
+| The doubt of a dry run | A monitor that is busy for 3 s, in a dry run or a move, with agents of both ages at both ends | 8 of 8 |
+
+The time of access stays a year ahead if the QEMU that set it ends before there is room. It refuses no other state, but a tool that goes by that time sees it.
+
+| restaged test | finding |
+| --- | --- |
+| The move on RBD after a start on a third host | As strict. It does not assert why the move fails, which in one run was the mark's "this copy is stale" |
+| The others on the cures' side | As strict or stricter. The kill after `domain.audit()` no longer falls [between the mark and the first instruction](../bugs/ownership/half-a-mark.md), which it never meant to |
+| The simulator's "bulk ahead" and "fault service" | **Looser above 25 Gbit**, up to 2 MiB for 512 KiB, as is the default of `link.bulk_ahead` |
+| `Switchover` | **Looser**: passes that grow get 16 tries for 8, and three endings have gone with [their rules](../decisions/one-rule.md). The test of a last pass that sends what lacks little first has gone with its code |
+| `test_a_databases_faults_are_served_within_5_ms` | **Looser**: its expected failure may now pass, so no figure fails it |
+| `test_faults_on_every_queue_are_served_while_bulk_is_held` | It now counts requests on closed connections. After a rollback in postcopy, a few of the 16 queues may so be credited to the earlier agent. The vCPUs that made them still have to be served |
+| The tests of our own cipher | Those of the record layer check the same sizes up to a full record, and every flipped bit |
+| Seeds of planted bugs | Only where each search starts has changed |
+| All others of the data path | As strict, by reading. full-size and thin-storm have tighter limits |
