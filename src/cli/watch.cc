@@ -34,6 +34,7 @@ v1::Migration advance(const v1::Migration& shown, v1::Migration next) {
 void mark_waiting(v1::Migration& migration, ExitCode why) {
   migration.set_waiting_for(why == kNoAgent ? "this host's agent to answer again"
                                             : "the VMM to reattach to this host's agent");
+  migration.clear_awaits_turn();
   migration.clear_rate_gbit();
   migration.clear_time_left_s();
 }

@@ -28,7 +28,8 @@ std::optional<Duration> in_precopy(const Summary& summary, Instant now) {
 }  // namespace
 
 std::optional<Duration> TimeLeft::guess(const Summary& summary, Instant now) {
-  if (has_ended(summary.record.stage) || summary.is_held_back || !summary.waiting_for.empty())
+  if (has_ended(summary.record.stage) || summary.is_held_back || !summary.waiting_for.empty() ||
+      !summary.turn_awaited.empty())
     return {};
   std::optional<Duration> left =
       summary.record.paused == kNever ? in_precopy(summary, now) : in_postcopy(summary, now);
