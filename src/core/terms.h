@@ -7,6 +7,9 @@ namespace pageferry {
 // What the manager of a VM, such as libvirt, asks of one side of its migration. The manager repeats
 // all of it, so none of it has to outlive an agent, and the defaults commit to nothing.
 struct Terms {
+  // The most that QEMU takes. A manager allows this for a guest that it has stopped already.
+  static constexpr std::chrono::milliseconds kAnyDowntime = 2000s;
+
   // The VM is to be this host's. At the source that cancels, and at the destination it claims.
   bool wants_vm = false;
 

@@ -5,9 +5,6 @@
 namespace pageferry {
 namespace {
 
-// QEMU's own limit.
-constexpr std::chrono::milliseconds kLongestDowntime = 2000s;
-
 pageferry_phase phase_of(const Summary& summary) {
   Stage stage = summary.record.stage;
   if (stage == Stage::kCompleted && summary.cleaned_up) return PAGEFERRY_PHASE_COMPLETED;
@@ -61,7 +58,7 @@ Terms terms_of(const vmm::Steer& orders) {
           orders.has(PAGEFERRY_ALLOW_POSTCOPY) && orders.has(PAGEFERRY_START_POSTCOPY),
       .allows_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY),
       .max_downtime = std::chrono::milliseconds(
-          std::min<uint64_t>(orders.max_downtime_ms, kLongestDowntime.count())),
+          std::min<uint64_t>(orders.max_downtime_ms, Terms::kAnyDowntime.count())),
       .allows_throttle = orders.has(PAGEFERRY_ALLOW_THROTTLE)};
 }
 

@@ -47,6 +47,20 @@ TEST_F(Managed, WithPostcopyTheOfferComesFirst) {
   EXPECT_GT(destination_->missing_bytes(), 0);
 }
 
+TEST_F(Managed, AGuestThatItsManagerHasStoppedWaitsForNoTurn) {
+  source_ledger_.ledger.update([](Record& record) { record.fixed_passes = -1; });
+  const Turns::Key other = 2;
+  link_.turns().join(other, {});
+  link_.turns().set(other, {wire::Standing::State::kCopying});
+  restart_source();
+  source_->join_turns({});
+  source_->steer({.max_downtime = 300ms}, now_);
+  idle();
+  EXPECT_THAT(source_->summary(now_).turn_awaited, testing::HasSubstr("its turn"));
+  source_->steer({.max_downtime = Terms::kAnyDowntime}, now_);
+  EXPECT_EQ(source_->summary(now_).turn_awaited, "");
+}
+
 TEST_F(Managed, ANewDowntimeWakesNobodyOnceTheMoveHasEnded) {
   run_to_offer();
   keep();
