@@ -11,15 +11,20 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
 - [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
 - [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
+- [own-tls-records](own-tls-records.md): sealing records without OpenSSL, the size of sends, and streaming stores.
+- [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs.
+- [turns](turns.md): VMs that share a link go one heavy writer at a time.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
 - [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
+- [one-read](one-read.md): copy, fingerprint and tags in one loop, and zeros that are only read.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
 - [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
 - [audit](audit.md): after each move the source reads what tracking had vouched for, so that a missed write is reported.
+- [when-the-log-starts](when-the-log-starts.md): at once, where comparing all memory would be much of the move.
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
@@ -28,15 +33,22 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
+- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
+- [what-is-left](what-is-left.md): levelling what pages lack in a lap, waiting for a manager's order, and comparing ahead of faults.
+- [one-rule](one-rule.md): precopy goes on while its passes shrink by a quarter in each trial.
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
 
 ## Serving faults in postcopy
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
+- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
+- [storm-locks](storm-locks.md): what a storm costs at the locks of both hosts, and what still misses.
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
 - [priorities](priorities.md): faults take the cores of bulk, and why no lock inherits priority.
+- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a flood. Receipts gained nothing.
+- [staffing](staffing.md): waking only as many lanes as the link needs saved no CPU time, and was left out.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
 
@@ -62,6 +74,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
 - [one-release-back](one-release-back.md): today's programs work with the last release, and are tested against its real ones.
 - [held-back-work](held-back-work.md): features and speed work wait until the known bugs are fixed, and where they lie.
+- [porting-the-data-path](porting-the-data-path.md): how the speed work came back, and what merged cleanly and was wrong.
 - [cutting-transfer](cutting-transfer.md): precopy, the block table, one queue of pieces and the deltas each get a home.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
 
@@ -73,6 +86,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [stop-before-the-save](stop-before-the-save.md): the adapter stops the guest before QEMU's migration begins.
 - [comparing-disks](comparing-disks.md): how two hosts tell that they have the same disk.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
+- [huge-tmpfs](huge-tmpfs.md): a VM gets its transparent huge pages back once it has arrived.
 - [blackout-steps](blackout-steps.md): how the blackout is split into the steps that it waited for, and how passes keep their reasons.
 - [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.
 - [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
@@ -109,7 +123,4 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Built, and not merged yet
 Each has its commits in a patch beside it.
-- [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
-- [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.
-- [short-of-cores](short-of-cores.md): hosts that are short of cores are taken for neither a slow link nor a silent one.

@@ -1,7 +1,5 @@
 # A fault path that does not collapse
 
-**This work is not merged yet.** It ends the collapse, and still misses both scenarios' musts. The names below are those of its patches.
-
 **Problem.** With 300 vCPUs the fault p99 was 70 to 100 ms on thin-storm and 30 ms on small-page-storm, while the link was a third busy.
 In order of arrival, the p99 is about N × max(b / rate, c) + 0.7 ms, where N vCPUs wait, a page lacks b bytes, and c is whatever a fault costs that cannot
 be done side by side. c was 42 µs, and 5 ms needs under 14. Traces of a prototype had shown how it then feeds on itself:
@@ -99,15 +97,9 @@ Rescues in the middle of a storm were played at three moments each. This is the 
 - The simulator is still an optimist by half.
 
 ## What is left
-1. **Blackouts of 93 to 115 ms** in 4 of the 9 runs of small-page-storm with 16 userfaultfds, where the 3 former runs had at most 48. The cause is unknown, and it may be a regression. Ask `explain` about such a run first.
-2. **The source's lock is next.** On thin-storm, `explain` gives it 43% of the slowest faults' time, and the destination's 4%. Profile it. The suspects are `ReadAhead`, which still searches 256 stretches for each request and hint,
-   `rescue_overdue` and `overtake_bulk` for each request, and the many calls of `Crew::fit_lanes` in each poll. Leaving read-ahead out gave the best run of both scenarios, but would cost sequential vCPUs in a storm: index it instead.
-3. Time the bound on the backlog and resting bulk in more runs, also on crowded cores, and delete whichever has no figure to its name.
-4. Not timed: lending, 1 GiB pages, 100 Gbit, database-2m, outrun, full-size and QEMU.
-5. Not run: the tests of floods, QEMU and libvirt (a manager's VM gets its stripes at Begin), those with few descriptors, chaos, the fuzzers and the sanitizers. The VMM fuzzer does not send `Striped` yet.
-   No test shows that a lane sends between two turns of reading. Rescues were timed only in the simulator.
-6. In a storm `explain` had lost the source's events of some slow faults, and left 70% of small-page-storm's unexplained.
+[storm-locks](storm-locks.md) goes on from here, with the two locks, the blackouts of 100 ms on small pages, and what `explain` could not explain.
+- Not timed: lending, 1 GiB pages, 100 Gbit, database-2m, outrun, full-size and QEMU.
+- No test shows that a lane sends between two turns of reading. Rescues were timed only in the simulator.
 
 ## The code
-[fault-storms.patch](fault-storms.patch) has the commits, which `git am -3` applies to ccb35d5a. Delete it when they are merged.
 [fault-storms-trial.patch](fault-storms-trial.patch) adds the switches with which single changes were timed.

@@ -12,4 +12,4 @@
 
 Only fixes of bugs that 17adea34 has were taken: the mends of the lab and of tests, `explain`'s false gap, the mover's refusal of Nova's instances, and those that name this page.
 
-**Before that work returns,** mind that three of its commits change version 9 of the wire, which is now frozen: 2ec7b0f2, f2c1c165 and 18032706.
+**The data path [has since returned](porting-the-data-path.md),** with its changes of the wire in version 10. The features have not.

@@ -10,6 +10,8 @@ whole until late, so more touches would fault.
 **Choice.** Bulk goes on sending whole pages. In a model, levelling took little off the tail and added much stall, so we
 did not build it.
 
+Precopy, which has the time for it, [does level](what-is-left.md).
+
 ## The model
 It is a model of the queue alone: 8,192 pages of 0.68 ms, uniform touches, 0.85 ms of fixed delay with a little noise,
 and the mean of twelve seeds. Without levelling it gives a p99 of 2.96 ms for busy-2m's load, where 3.1 to 3.3 are

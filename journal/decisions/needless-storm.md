@@ -1,7 +1,5 @@
 # Precopy leaves no needless storm
 
-**This work is not merged yet.** It is timed and has passed the simulator. Of the system tests only those of ballast have run on it, and no sanitizer, chaos or soak has.
-
 **Problem.** full-size (768 GiB, 300 vCPUs, a database and its log) had a fault p99 of 80 to 110 ms. Its rest fits the pause, so it should hardly fault at all.
 A round of the sampler took 5 s, and the log comes round in 0.5. Its writers were measured at 0.11 GB/s, where they write 1.05. So the link seemed to have room, the log
 went back into the passes for good, and those grew from 30 ms to 200.
@@ -52,5 +50,4 @@ The former sampler put its log back, having taken 12.6 GiB of random writes for 
 - The prototype opened any run at a region's edge, which spends a system call on a run of two pages. Its other rules were not built: mapping written ranges first, ending only on a pass that fits, and sending while the last log is collected.
 
 ## The code
-[needless-storm.patch](needless-storm.patch) has the commits, which `git am -3` applies to aca5f2bb. Delete it when they are merged.
 [needless-storm-trial.patch](needless-storm-trial.patch) adds the switches with which single changes were timed.

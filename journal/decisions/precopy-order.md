@@ -13,6 +13,8 @@ first pass, and memory that is rewritten whole is set aside. At the end, for one
 back as the writer leaves it, and ordinary passes send it. This replaced the trial pass, the bits that marked rewritten
 chunks, and the sample of fingerprints before each collection.
 
+A lap [now levels what it leaves](what-is-left.md), and goes on while a manager's order is awaited.
+
 ## Why one lap
 A block that a cycling writer has just written stays clean for one period, C. So at most link × C bytes can be clean at
 once, and they are if the link carries only such blocks for the last C before the pause. Their order within the lap does

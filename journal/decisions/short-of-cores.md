@@ -1,12 +1,12 @@
 # Hosts that are short of cores
 
-**Only [the cure for dropped lanes](../bugs/transfer/sound-lanes-dropped-on-full-cores.md) is merged.** The rest of this page is of the four commits in the patch, and "What is left" says how far they are tested.
+**The excuse for a lane that has caught up is not merged:** see [the port](porting-the-data-path.md). The figures are of 78979d0c and the commits before it.
 
 **Problem.** Two things collapsed when the agents lacked cores. small-page-storm under `taskset` on 14 cores took four to five times as long as
 its wire needs, with the link taken for a fraction of its rate. And lanes were dropped where nothing had failed: 7 in fast-drain, and 47 in convoy.
 
-**Choice.** The control stays, and learns two reasons not to believe a late frame. A lane is judged as a flood by the CPU time that it uses,
-and one that gets no core is given a short turn. A `FixedVector` copies only what it holds.
+**Choice.** The control stays, and does not believe late frames while hosts stall. A lane is judged as a flood by the CPU time that it uses on no useful work,
+and one that gets no core is given a short turn. Receipts, which are described below, gained nothing and were left out. A `FixedVector` copies only what it holds.
 
 ## Why lanes were dropped
 Each lane noted any 110 ms in which it had made no step, with its CPU time and its time in the run queue from `schedstat`.
@@ -14,7 +14,7 @@ Each lane noted any 110 ms in which it had made no step, with its CPU time and i
 - **Nearly all had been demoted.** The guard against floods made a lane ordinary after 10 ms of frames with no break, *by the wall clock*.
   On full cores a lane waits that long between two frames. It then stood behind all realtime threads: one was runnable for 932 ms, and used under 1 ms.
   It could not send its heartbeat, nor end its own demotion. Its frames were stuck as long, which showed in blackouts and faults.
-- **A source's lane reads until it has no input**, and in a storm sent nothing for 306 ms. That loop belongs to the fault path, and is not changed here.
+- **A source's lane reads until it has no input**, and in a storm sent nothing for 306 ms. [It now reads 32 frames at a time](fault-storms.md).
 - Connecting again took 0.7 to 1.4 s. We think that is because the thread that accepts is an ordinary one too. That is not changed either.
 
 | option | why or why not |
@@ -26,6 +26,22 @@ Each lane noted any 110 ms in which it had made no step, with its CPU time and i
 | **Aging:** a lane that has not run for one and a half heartbeats gets 500 µs at the highest precedence | It also covers bulk lanes behind urgent ones. A flood gains 500 µs a lane in 75 ms |
 
 Neither changes how long silence is borne, so a cut is noticed as before.
+
+### Sound lanes were still demoted
+A reader that is slower than its source never runs out of input, and so does use 10 ms of CPU with no break. With aging alone, such a lane lived on one turn in 75 ms.
+
+| option | why or why not |
+| --- | --- |
+| Excuse each byte of payload | Zeros, patches and requests for tags are sound too, and bring few bytes |
+| Rest every lane in place of demoting it | A flood on urgent lanes would keep most of the cores from all bulk |
+| **Excuse a bulk lane whenever it has got through what was waiting** | A sound source waits for acknowledgements, so that is a few batches. A flood leaves megabytes, and is demoted as before. One that waits for acknowledgements could always escape, by leaving a break every 10 ms |
+| **Excuse 200 µs for each run of pages that is placed**, and at the source 20 µs for each block that is sent | Both happen about once to a block. Urgent lanes get nothing more |
+
+The price is that a flood of frames which are cheap for their bytes, on bulk lanes, may no longer be demoted. It then takes turns with other bulk lanes, as a sound migration does, and holds up no fault.
+
+### Ordinary threads got no core
+Eight bulk lanes on four cores fill them, since one's break is another's turn. In 4 of 15 first passes, the rate that `status` showed was 95 to 136 Gbit where the others showed 30 to 45.
+We think that the source's API had not run for most of a second. Now a bulk lane whose break of 80 µs has lasted 400 also rests for the first 1.5 ms of every 25, as all others like it do.
 
 ## Why the link was taken for slow
 We logged every acknowledgement of small-page-storm on 14 cores, in one run. The rate was cut 136 times, and frames were small all the time.
@@ -114,10 +130,47 @@ Then the commits themselves, with switches to leave parts out. These are single 
 | All | 4.5 | 4.6 | 522 | 6 | 0.01 | 2 | 0 | 3.4/2.8 | 334 |
 
 - On 14 cores the move is now as fast as with no feedback, and the rate was cut 4 times in place of 114. But **more bulk is ahead of faults than the bound allows**, with the emulator 10 ms late at p99.
-- **Receipts gained nothing**, and may do harm: in fast-drain frames were small for 86% of the time, and the rate was taken for 85 Gbit. Do not merge them unless runs in turn show a gain.
+- **Receipts gained nothing**, and may do harm: in fast-drain frames were small for 86% of the time, and the rate was taken for 85 Gbit.
 - Counting CPU time cut demotions on 14 cores from 544 to 38 or fewer, but by itself saved few lanes on 3 cores. Aging saved those.
-- **Sound lanes of the destination are still demoted**, 16 to 62 times where agents have their own cores, since they do use 10 ms of CPU with no break. Such a lane now lives on one turn in 75 ms, where it used to be dropped and lose its frames to others.
-  We think that this is the p99 of 248 ms and the blackout of 316. It has to be mended before aging is merged: by excusing the work on frames that the source has paced, or by resting a lane in place of demoting it.
+- **Sound lanes of the destination were still demoted**, 16 to 62 times where agents have their own cores. We think that this was the p99 of 248 ms and the blackout of 316. The cure is [above](#sound-lanes-were-still-demoted).
+
+With that cure, [the new fault path](fault-storms.md), our own TLS records and large batches, and before the common break of both ends. Single runs:
+
+| | total, s | fault p99, ms | faults | slowest, ms | late, s | blackout, ms | lanes dropped | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 cores | 6.6 | 8.5 | 33,389 | 16 | 0.04 | 3 | 0 | 1.9/2.3 |
+| convoy | 9.4 | 66 | 413 | 83 | 0.12 | 72 | **1** | 3.3/3.6 |
+
+And with that break, on another such machine. A star marks a void run. One more of convoy, the machine's first, had not ended after 50 s with its set-up, and was stopped. On the next machine the first run took 30 s longer than the others.
+
+| | total, s | fault p99, ms | faults | slowest, ms | late, s | blackout, ms | lanes dropped | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 cores | 6.6 | 7.5 | 35,330 | 10 | 0.01 | 3 | 0 | 1.9/2.3 |
+| 14 cores | 6.1 | 10.8 | 29,990 | 16 | 1.07 | 12 | 0 | 2.6/3.5 |
+| fast-drain* | 6.3 | | 0 | | 0.05 | 70 | 0 | 5.5/5.1 |
+| convoy | 8.7 | 2.7 | 190 | 3 | 0.01 | 28 | **3** | 3.2/3.7 |
+| * | 9.3 | 9.2 | 221 | 11 | 0.57 | **470** | **3** | 3.0/3.5 |
+| * | 10.1 | **192** | 202 | 200 | 0.22 | 133 | 0 | 3.4/3.7 |
+| * | 9.2 | 2.9 | 201 | 3 | 0.50 | 136 | 0 | 3.3/3.7 |
+
+On a third machine, whose sources needed 1.8 cores in place of 3.2, a slightly later commit dropped no lane in six runs of convoy, and none was void. They took 9.2 to 10.0 s, with 118 to 181 faults,
+a p99 of 2.6 to 3.2 ms and once 12.7, a slowest fault of 3 to 15 ms, no late queries, and blackouts of 10 to 14 ms. The destination used 3.0 of its four cores.
+That commit may owe this to VMs taking turns on the link, or to the machine.
+
+### The first pass on four cores, told 100 Gbit
+A prototype had gone from 42 to 61 Gbit by taking the time of writing a frame off its reported queue. With stalls excused and batches of 1 MiB, that gain is no longer to be had.
+These are 6 GiB over bare loopback, in turns, on a quiet EPYC without AVX-512. The four false rates are left out.
+
+| | Gbit | the source's cores | the link was taken for | bytes in whole batches |
+| --- | --- | --- | --- | --- |
+| As it is, with or without [staffing](staffing.md) | 38.6, 38.7, 39.5, 41.5, 44.9 | 4.0 | 100 | 97 to 100% |
+| The time of writing taken off | 32.0, 39.2 | 3.6, 4.0 | 100 | 100% |
+| No feedback at all | 36.0, 37.5 | 3.5, 3.9 | 100 | 100% |
+| Nor any window | 30.3, 41.3 | 2.8, 4.0 | 100 | 100% |
+
+So the cores are the limit, and the control is not. We did not measure which of the two changes did it. Taking the time off would now hide a real queue of 0.6 ms.
+
+With the common break, eight runs on the other machine had 31.5 to 36.0 Gbit, and no false rate. The source used 3.8 cores, so **the break costs at least 5%** where cores are full. The two were not run in turn.
 
 ## Wrong guesses
 - **That slow readers alone would show it in the simulator.** They did not, even with one time for each read: a round always has a frame that was last in its read.
@@ -129,15 +182,12 @@ Then the commits themselves, with switches to leave parts out. These are single 
   With it and receipts, slow-link had 530 KiB ahead at p99, against 325. On fast-busy-2m it gave 6.2 s against 6.4. Those are single runs.
 
 ## What is left
-- **Tests that have not been run:** all system tests, of which those of floods, links, slow paths, the service and the release matter most; `AgingTest`, which needs realtime threads;
-  the sanitizers, the fuzzers and clang-tidy. The guard's CPU time has no test. The simulator has no priorities, so it cannot show a dropped lane.
-- All fixed seeds, the planted bugs and the table of figures were played before the last two changes to receipts. After them, only `core_test` and 400 seeds of `starved` were.
-- Stop demoting sound lanes, and find why convoy still drops two. Decide on receipts, which change the wire. Repeat all runs in turn, at least three times.
-- Time `FixedVector` by itself, and all of this in the first pass on four cores, with `./dev trial roofline`. There the prototype gained by taking off the time of writing.
-  If that gain is still to be had, take off only the part for the bytes that `Ack` says were read.
-- A source's lane has to bound its reading, or a storm can still keep it from its heartbeat.
+- **convoy still dropped lanes where the destination was full**, in three of five runs, though at most 3 in place of 47. The cause was not traced. In one run, sources heard nothing on two bulk lanes, 206 ms apart. Aging helps only a thread that is runnable.
+  We suspect a lock that a starved ordinary thread holds: that of `Notes`, or of the address space when a lane grows a buffer. The six runs on the third machine logged the kernel stack of each overdue lane.
+  The commonest were all of sources' lanes asleep in `ppoll`, presumably until their first answer. That has to be repeated where lanes are dropped.
+- Chaos has no kind for starved cores, nor for 100 Gbit. The simulator has no priorities, so it cannot show a dropped lane.
+- The excuse for a bulk lane that catches up, and the common break, have no test of their own.
 - Let every family and scenario of the simulator read many frames at a time. With that on, the seven families that aim at the link and at mishaps passed 5,840 fresh seeds.
-- `explain` has no phrase for a move that is short of cores.
 
 ## The code
-[short-of-cores.patch](short-of-cores.patch) has the commits, which `git am -3` applies to ccb35d5a. Delete it when they are merged.
+[short-of-cores.patch](short-of-cores.patch) has the receipts. It was written on an earlier form of the commit "Take no stalling host for a slow link", before the new fault path.

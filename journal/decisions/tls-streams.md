@@ -6,7 +6,7 @@ connection (a `Stream`) decides how many connections and cores an agent needs.
 **Options.** OpenSSL's own AES-GCM or a faster one, and several sizes of writes and reads.
 
 **Choice.** OpenSSL's record layer with intel-ipsec-mb's cipher, writes of 64 KiB, and 256 KiB of read-ahead. One core
-then sends 2.75 GB/s, or receives 2.86.
+then sends 2.75 GB/s, or receives 2.86. [A record layer of our own](own-tls-records.md) has since replaced that.
 
 ## How it was measured
 One connection on loopback, with a thread at each end. A frame is a 50-byte header and 256 KiB, read from and written to

@@ -19,6 +19,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [roofline](roofline.md): cycles a byte for each stage, beside the machine's limits and QEMU's multifd.
 - [storms-under-qemu](storms-under-qemu.md): storms of faults on real KVM vCPUs, beside QEMU's own postcopy.
 - [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
+- [against-the-release](against-the-release.md): aac25920 in turn with 7d03e6b5: every run, each must, and what our own TLS records save.
 - [earlier-figures](earlier-figures.md): the first runs with a dirty log, three sources, and the aims that 85b3b1e missed.
 - [qemu-comparison](qemu-comparison.md): against QEMU's own postcopy, and where that wins.
 - [other-workloads](other-workloads.md): 32 workloads that nothing was tuned for, and the stalls that they showed.

@@ -28,6 +28,32 @@ At 12 GiB a run of QEMU's takes five minutes, so it has one. The runs at 2 GiB t
 - outrun's p99 is the stand-in's: 32 vCPUs that each wait for a whole page. The guest and the agent agreed on it, at 25.8 and 26.2 ms. Its postcopy lasts 3.5 s and not about 1, since the
   order comes after one pass, by when the loader has rewritten nearly everything.
 
+## The pause, step by step
+7195d8a3 left QEMU's JSON description out of the state. The rows before it, and QEMU's own, are single runs on quiet machines. Those of aac25920 are two runs on
+[machine A and one on B](against-the-release.md#method), all right and none void. **The rows did not take turns on one machine.** Times are in ms, and a 0 is under 0.5.
+
+| load | mover | pause | `vmm_pause` | `vmm_save` | `pause_command` | `sending_state` | `load_queued` | `vmm_load` | `manager` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| thin-storm, 2 GiB | before | 208 | 78 | 7 | 8 | 5 | 5 | 98 | |
+| | aac25920 | 153, 171, 155 | 52, 50, 48 | 2, 2, 3 | 3, 2, 3 | 2, 2, 1 | 2, 2, 2 | 86, 105, 90 | 3, 4, 3 |
+| thin-storm, 12 GiB | before | 354 | 78 | 7 | 8 | 5 | 6 | 242 | |
+| | aac25920 | 247, 328, 330 | 54, 53, 60 | 2, 3, 2 | 3, 3, 3 | 2, 1, 1 | 2, 1, 3 | 170, 248, 252 | 5, 13, 4 |
+| thin-storm, 1 GiB | QEMU | 145 | 21 | 37 | | | | 82 | |
+| outrun, 2 GiB | before | 56 | 17 | 2 | 3 | 1 | 2 | 23 | |
+| | aac25920 | 56, 56, 50 | 13, 14, 14 | 0, 0, 1 | 1, 3, 2 | 1, 1, 1 | 1, 1, 2 | 21, 22, 24 | 14, 10, 5 |
+| outrun, 512 MiB | QEMU | 37 | | | | | | | |
+
+- **The pause still misses its must.** With 255 vCPUs the steps before the load are about 40 ms shorter. That brings thin-storm on 2 GiB level with QEMU's 162 to 177 ms above,
+  but on 12 GiB it is 1.8 times QEMU's 180. outrun has not changed, at 1.5 times.
+- The load is the largest step. A trace on a crowded machine showed it to be three serial rounds of waits for each vCPU's thread. Why it grows with memory is unknown.
+- outrun's p99 under QEMU is still 27 ms, though the stand-in's has fallen to 9.
+
+| the same runs of aac25920 | p99, ms | faults | slowest, ms | late, s | total, s | cores, median |
+| --- | --- | --- | --- | --- | --- | --- |
+| thin-storm, 2 GiB | -, -, 0.5 | 0, 0, 2 | -, -, 0.5 | 0.20, 0.21, 0.21 | 3.1, 3.3, 2.9 | 1.1/1.2 |
+| thin-storm, 12 GiB | 7.6, 0.9, 1.6 | about 1,020, 12, 12 | 16.2, 0.9, 1.6 | 0.33, 0.37, 0.38 | 7.0, 7.2, 7.1 | 2.9/2.6 |
+| outrun, 2 GiB | 27.6, 27.4, 27.4 | about 1,130, 1,050, 1,030 | 29, 31, 34 | 0.74, 0.76, 0.76 | 2.4, 2.6, 2.6 | 1.8/1.8 |
+
 ## What the guest needed
 The test machines' KVM runs user mode natively and emulates the kernel's, at about a microsecond an instruction. So the guest has no kernel.
 

@@ -11,3 +11,25 @@ Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8
 
 **Test.** `test_a_fault_never_finds_more_bulk_ahead_than_the_bound` is expected to fail. To make that certain it also lets a link of 2 Gbit and 5 ms fall to 0.1 Gbit, which gave 2,464 to 3,153 KiB in eight trials.
 Planting the lateness did not serve: with every large write held for up to 10 ms, the worst moment was 331 to 794 KiB, and over the bound in only 9 of 18 runs. So late threads may explain less than we thought.
+
+## An attempt in 78979d0c, which is not merged
+A lane writes bulk in slices of 64 KiB. If one has taken over three times as long as usual, and the batch is behind the link's schedule, it is booked again (`SendLane::wait_if_held_up`).
+Lanes that were held up together so go on one after another, and behind any fault. A lane waits for half a heartbeat at most, and the bulk of a VM that stays paused for it does not wait.
+
+The simulator's family `preempted` holds up all lanes between their turn and their write.
+
+| | seeds that break the bound |
+| --- | --- |
+| As it was | 17 of 20, with up to 1,025 KiB at 25 Gbit and 3,735 at 100 |
+| A new turn only once the whole slot has passed, and after 150 µs | 12 of 32 |
+| A new turn for any lateness, after 60 µs, with a wait of at most 3 ms | 10 of 200. Two faults at 10 Gbit outlast that wait |
+| The same, with half a heartbeat | 1 of 1,500, which was held up for 45 µs |
+| **The same, after 10 µs more than three usual slices** | 0 of 2,500 |
+
+A fixed limit would also book every slice again on a slow processor. A slice takes next to no time in those seeds. On a real one, a hold-up of under about 0.1 ms goes unseen.
+
+**On real processes no gain was shown.** In busy-2m with 6 GiB, the worst moment had 488 to 717 KiB in six runs without the fix, and 339 to 1,380 in eight with it. The medians were 632 and 560.
+The emulator itself read 1 to 8 ms late at its worst in every run, which can put a whole window into its queue at once. The fix cost no CPU time, and left the link as full.
+
+**What cannot be fixed.** A thread that is stopped inside `send` adds what that call carries. A link that stalls or slows down is sent a round trip of bulk before any report can show it.
+That was slow-link's 2.2 MiB, by reading. Only priority in the network helps there.
