@@ -34,6 +34,13 @@ def slow_link(rig, source, to, gbit):
     return rig.link(to, gbit=gbit)
 
 
+def host_for_ballast(rig, name, config=None):
+    host = rig.host(name, config, start=False)
+    host.agent = rig.ballast_programs / "pageferry-agent"
+    host.start()
+    return host
+
+
 def need_hugetlb(vm):
     if vm.backing != "hugetlb":
         pytest.skip(f"this machine cannot give pages of {vm.spec['page_size']}")

@@ -5,14 +5,7 @@ import subprocess
 
 import pytest
 from rig import PROGRAMS, procfs
-from support import assert_moved, need_hugetlb, spec
-
-
-def host_for_ballast(rig, name):
-    host = rig.host(name, start=False)
-    host.agent = rig.ballast_programs / "pageferry-agent"
-    host.start()
-    return host
+from support import assert_moved, host_for_ballast, need_hugetlb, spec
 
 
 @pytest.mark.parametrize(

@@ -43,6 +43,18 @@ class Threads {
   virtual void wait() = 0;
 };
 
+// Runs work that waits for memory and never for the link, such as reading zeros. At realtime
+// priority that would keep cores from vCPUs for as long as it lasts, so it runs without.
+class Background {
+ public:
+  virtual ~Background() = default;
+
+  // Calls `work` on this thread. It must take no Mutex.
+  virtual void run(const std::function<void()>& work) = 0;
+  // From its return on, all work has its thread's usual priority, even what is under way.
+  virtual void end() = 0;
+};
+
 // The clock, threads and waiting. Any thread may use it. A call that lacks a thread, a descriptor
 // or memory waits until there is one, so none fails.
 class Runtime {
@@ -57,6 +69,7 @@ class Runtime {
   virtual std::unique_ptr<Event> make_event() = 0;
   virtual std::unique_ptr<Mutex> make_mutex() = 0;
   virtual std::unique_ptr<Threads> make_threads() = 0;
+  virtual std::unique_ptr<Background> make_background() = 0;
 
   // Names the calling thread, and has it run ahead of ordinary threads where that is allowed. One
   // whose work is urgent also takes the core of one whose work is bulk.
