@@ -24,6 +24,7 @@
 | [An expired certificate, or a stepped clock, froze a postcopy that was cut](expired-certificate-froze-a-postcopy.md) | fixed |
 | [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
 | [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
+| [Lanes that read zeros starved the vCPUs](lanes-that-read-zeros-starve-vcpus.md) | fixed |
 | [A description that came late matched every machine](late-description-matched-everything.md) | fixed |
 | [A `steady-state` that was late took back a later grant](late-steady-state.md) | fixed |
 | [Page lending could lose writes, or the VM](lending-can-leave-a-hole.md) | fixed |
@@ -52,5 +53,6 @@
 | [A link that was slower than `link.rate` was sent everything many times](slow-link-is-sent-everything-again.md) | fixed |
 | [Sound lanes were dropped as silent when an agent's cores were full](sound-lanes-dropped-on-full-cores.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
+| [With lending on 1 GiB pages, a spent budget waited for the wrong pages](spent-budget-waited-for-the-wrong-page.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
