@@ -32,6 +32,16 @@ Over all 132 workloads, b1b81e6d has 17 with a p99 over 20 ms, the mean 19, and 
 On 2 MiB pages (61 workloads) the fix changes nothing, and p99 and stall are 1.08 and 1.05. The simulator now charges for the core's lock and for waking vCPUs, which b1b81e6d's did not.
 We did not separate that from the rest.
 
+**With real processes.** lend-over-budget-1g on seeds 1 to 3, the three builds in turn, with TLS on 32 cores. Other work may have shared some cores during the first runs. Every run was right in every byte.
+
+| | p99, ms | faults | slowest, ms | `local_faults` p99, ms | stall, s | late, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| b1b81e6d | 21, 18, 17 | 58,529 to 58,848 | 496, 368, 387 | 229, 232, 199 | 352, 317, 319 | 2.4, 2.2, 2.2 |
+| the mean | **359, 374**, 16 | 31,787 to 60,185 | 379, 602, 394 | 348, 68, 192 | 430, 481, 321 | 2.3, 2.3, 2.2 |
+| the fix | 18, 11, 17 | 57,132 to 60,967 | 364, 386, 421 | 243, 197, 252 | 328, 296, 334 | 2.3, 2.0, 2.3 |
+
+All had a blackout of 2 to 4 ms and a total of 2.6 to 2.9 s. All miss the scenario's aim of 10 ms.
+
 **What remains.** The jump itself is as in b1b81e6d: a guest that spends the budget often enough has a p99 of hundreds of ms on 1 GiB pages. A larger budget under `[lending]` should avoid it.
 Having the destination say how much each page has lent would give a better order than what it lacks. That was not built.
 
