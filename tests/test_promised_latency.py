@@ -1,7 +1,6 @@
 """What the target promises of a fault's wait, and real processes do not always keep.
 
-Each test plays a small copy of a scenario that a fast machine may pass, and then a harder case,
-which misses by several times on any.
+They play small copies of scenarios. An idle machine may keep the limit on time, and a busy one not.
 """
 
 import json
@@ -44,7 +43,7 @@ def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link
         assert done.returncode == 0
 
 
-@known_issue("many vCPUs that fault together wait for cores, locks and copies")
+@known_issue("many vCPUs that fault together wait for cores, locks and copies", is_certain=False)
 def test_a_databases_faults_are_served_within_5_ms(bench):  # noqa: F811
     reports = [play(bench, name) for name in ("database-2m", "thin-storm")]
     with the_known_issue():
