@@ -41,6 +41,27 @@ def test_a_qemu_of_the_release_outlives_its_agent_moves_to_todays_and_back(rig, 
         move_to("released", passes=0)
 
 
+def test_a_qemu_of_today_has_its_faults_served_after_a_rollback_and_moves_back(rig, programs):
+    site = Site(rig)
+    guest = define(site, SMALL, disk_mib=4)
+    shuttle = Shuttle(site, guest, gbit=2)
+    source, destination = shuttle.source, shuttle.destination
+    guest.boot(source)
+    with Client(site) as client:
+        shuttle.begin(0, max_rate_gbit=0.005)  # Bulk would need minutes.
+        shuttle.await_phase("postcopy")
+        install(destination, programs["released"])
+        restart(destination)
+        client.await_writes(10)
+        destination.wait(guest.name, lambda now: now.faults and now.faults.count > 50)
+        source.set_max_rate(0, guest.name)
+        shuttle.finish()
+        shuttle.begin(2)
+        shuttle.finish()
+        client.await_writes(10)
+        guest.audit()
+
+
 def start_hosts(rig, cloud, programs):
     """One of the release, and one of today."""
     addresses = {"alpha": "10.1.0.1", "beta": "10.1.0.2"}

@@ -65,8 +65,7 @@ Only the VMM's process can make one, and a range cannot go from one to another w
 | The library sends them once it is admitted | The agent would have to change queues while it serves faults. It cannot wait for a Reply, which may be behind a Load that waits for memory |
 | **A message before the Attach** | Chosen. The released agent refuses it with a fixed sentence and logs one warning, and the library attaches again with one userfaultfd, before the VMM counts on trapping |
 
-That leaves an agent that is *downgraded* while a VM with stripes waits or arrives. The library then attaches without them, wakes their waiters every 10 ms, and closes them when the ledger
-has every page. The VM arrives whole, but its vCPUs may stand still until postcopy is over. Relaying their faults would need a second mapping of all memory, for a rare case.
+That left an agent that is *downgraded* while a VM with stripes waits or arrives, whose vCPUs stood still until postcopy was over. [A mirror](stripes-and-rollback.md) has since cured that.
 
 The price: the kernel never joins mappings of huge pages again, so a VM that has moved without lending keeps up to 64 for each region.
 

@@ -14,6 +14,15 @@ class FaultQueue {
  public:
   // Copies the descriptor, after checking that it is a userfaultfd that is safe to read.
   static Result<FaultQueue> open(const Fd& userfaultfd, VmmLayout layout);
+  // Makes a new userfaultfd, for the calling process's memory.
+  static Result<FaultQueue> create(VmmLayout layout);
+
+  const VmmLayout& layout() const { return layout_; }
+
+  // Makes every touch of these whole pages wait until its page is placed.
+  Result<> trap(Extent pages) const {
+    return userfaultfd_.watch(layout_, pages, Userfaultfd::Watch::kAbsentPages);
+  }
 
   // Polls as readable while there are faults to read.
   int fd() const { return userfaultfd_.fd(); }

@@ -26,14 +26,16 @@ class DestinationTest : public LibraryTest {
 
   Fault next_fault() {
     Fault fault;
-    pollfd readable{.fd = session().faults().fd(), .events = POLLIN};
-    while (must(session().faults().read({&fault, 1})) == 0) wait_for({&readable, 1});
+    FaultQueues faults = session().all_faults();
+    const FaultQueue& queue = *faults.all().front();  // The region is one stripe.
+    pollfd readable{.fd = queue.fd(), .events = POLLIN};
+    while (must(queue.read({&fault, 1})) == 0) wait_for({&readable, 1});
     return fault;
   }
 
   void place_page_3() {
     *session().memory().at(0, 12 * kKiB) = std::byte{7};
-    must(session().faults().place(region_->pages(3, 1), region_->file()));
+    must(session().all_faults().place(region_->pages(3, 1), region_->file()));
   }
 
   void set_word(const Fd& ledger, uint64_t index, uint64_t word) {
@@ -67,7 +69,7 @@ TEST_F(DestinationTest, ArrivesAndMovesAgain) {
   must(agent_->load("x").get());
   must(agent_->resume().get());
   EXPECT_THAT(agent_->begin(new_ledger(), 0).get(), FailsWith("earlier migration"));
-  must(session().faults().release());
+  must(session().all_faults().release());
   session().end(PAGEFERRY_ARRIVED);
 
   restart_agent();
@@ -95,7 +97,7 @@ TEST_F(DestinationTest, ALoadThatWaitsForMemoryOutlivesItsAgent) {
   start_stuck_load();
   restart_agent();
   auto loaded = agent_->load("x");
-  session().faults().wake_all();
+  session().all_faults().wake_all();
   EXPECT_THAT(next_fault(), testing::FieldsAre(0, 12 * kKiB, testing::Ne(ThreadId{})));
   place_page_3();
   must(loaded.get());
