@@ -42,6 +42,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Serving faults in postcopy
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
 - [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
+- [stripes-and-rollback](stripes-and-rollback.md): after a rollback the library relays the faults that the older agent cannot hear.
 - [storm-locks](storm-locks.md): what a storm costs at the locks of both hosts, and what still misses.
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
