@@ -32,7 +32,7 @@ Over all 132 workloads, b1b81e6d has 17 with a p99 over 20 ms, the mean 19, and 
 On 2 MiB pages (61 workloads) the fix changes nothing, and p99 and stall are 1.08 and 1.05. The simulator now charges for the core's lock and for waking vCPUs, which b1b81e6d's did not.
 We did not separate that from the rest.
 
-**With real processes.** lend-over-budget-1g on seeds 1 to 3, the three builds in turn, with TLS on 32 cores. Other work may have shared some cores during the first runs. Every run was right in every byte.
+**With real processes.** lend-over-budget-1g on seeds 1 to 3, the three builds in turn, with TLS on 32 cores. Unrelated tests crowded four of the cores during most of the runs. None was void. Every run was right in every byte.
 
 | | p99, ms | faults | slowest, ms | `local_faults` p99, ms | stall, s | late, s |
 | --- | --- | --- | --- | --- | --- | --- |
