@@ -1,6 +1,7 @@
 """What the target promises of a fault's wait, and real processes do not always keep.
 
-They play small copies of scenarios. An idle machine may keep the limit on time, and a busy one not.
+Each test plays small copies of scenarios that a fast machine may pass, and then a harder case,
+which misses by several times on any.
 """
 
 import json
@@ -43,8 +44,8 @@ def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link
         assert done.returncode == 0
 
 
-@known_issue("many vCPUs that fault together wait for cores, locks and copies", is_certain=False)
+@known_issue("many vCPUs that fault together wait for cores, locks and copies")
 def test_a_databases_faults_are_served_within_5_ms(bench):  # noqa: F811
-    reports = [play(bench, name) for name in ("database-2m", "thin-storm")]
+    reports = [play(bench, name) for name in ("database-2m", "thin-storm", "crowd")]
     with the_known_issue():
         assert max(report["vms"][0]["faults"]["p99_ms"] for report in reports) < 5
