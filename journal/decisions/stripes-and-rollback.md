@@ -62,7 +62,4 @@ A MayBoot with a made-up name could carry the question, and a mark on the socket
 [test_release_stripes.py](../../tests/test_release_stripes.py) holds bulk back, and waits until two vCPUs have asked for pages of all sixteen queues. It rolls back while the VMM waits, in precopy and in postcopy, with and without a roll forward, on 4 KiB and 2 MiB pages.
 All twelve cases hung before. The file also has 1 GiB pages, lending, the move onward and the keeper. [test_release_qemu.py](../../tests/test_release_qemu.py) rolls back under a QEMU in postcopy, and [stripes_test.cc](../../src/vmm/library/stripes_test.cc) has the variants.
 
-## What is open
-The test that holds bulk back failed twice in some 1,500 runs, both times at a load near 200. Once, on 2 MiB pages under the released agent, it waited in vain for a request from every queue, with all lanes up. The other's output was lost.
-It did not recur with diagnostics, with all cargo held for up to 8 s, or with slow urgent lanes. A guess is that `Resends` leaves a piece on a bulk lane that is held for ever. A lost wake in the relay is not ruled out.
-When it recurs, see whether the guest's `pf-relay` threads wait in `handle_userfault`, and whether the awaited page has a piece on a bulk lane.
+The first of these tests hung twice in some 1,500 runs. The search led to [a fault that the source left on a bulk lane](../bugs/transfer/fault-left-on-bulk-beside-idle-urgent-lanes.md), and found nothing wrong in the relay.
