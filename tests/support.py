@@ -66,6 +66,11 @@ def assert_moved(vm, source, destination, leaving, arriving):
     return assert_healthy(arriving)
 
 
+def wait_until_vcpus_run(guest, operations=200):
+    enough = guest.report()["ops_done"] + operations
+    wait_until(lambda: guest.report()["ops_done"] >= enough, "the vCPUs to get their pages")
+
+
 def assert_runs_on(guest):
     """The guest's vCPUs are making progress, and its memory is right."""
     before = guest.report()["ops_done"]

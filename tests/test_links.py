@@ -8,7 +8,7 @@ from hostile import fake_destination
 from relay import Relay, all_but, final_memory, nothing
 from rig import wait_until
 from staging import HUGE_STORM, SMALL, SMALL_STORM, Staged, restart
-from support import assert_moved, spec
+from support import assert_moved, spec, wait_until_vcpus_run
 from wire import ALL_BLOCKS, CHUNK, Ack, Chunk, CleanRange, Lane, Status
 
 FAULTS = ["reset", "blackhole", "stall", "corrupt"]
@@ -153,11 +153,6 @@ def test_without_tls_a_damaged_payload_is_sent_again(rig, final):
         move.relay.mangle = mangle
         move.assert_moves()
         assert damaged
-
-
-def wait_until_vcpus_run(guest, operations=200):
-    enough = guest.report()["ops_done"] + operations
-    wait_until(lambda: guest.report()["ops_done"] >= enough, "the vCPUs to get their pages")
 
 
 def upper_half(vm):

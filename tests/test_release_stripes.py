@@ -5,7 +5,15 @@ from released import install
 from relay import final_memory
 from rig import wait_until
 from staging import Staged, restart
-from support import ENDLESS, QUERIES, assert_healthy, assert_moved, need_hugetlb, spec
+from support import (
+    ENDLESS,
+    QUERIES,
+    assert_healthy,
+    assert_moved,
+    need_hugetlb,
+    spec,
+    wait_until_vcpus_run,
+)
 from wire import Request
 
 QUEUES, STRIPE = 16, 2 << 20  # In a region of up to 128 MiB.
@@ -36,9 +44,12 @@ def test_faults_on_every_queue_are_served_while_bulk_is_held(
     with Staged(rig, a, b, vm_spec, passes=int(point == "precopy")) as staged:
         if point != "waiting":
             staged.reach(point)
+        earlier = list(staged.relay.connections)
         replace_agent(b, programs[ages[0]])
+        if point == "precopy" and page_size == "2MiB":
+            # A huge page that is clean arrives on an urgent lane, and nobody asks for it.
+            wait_until_vcpus_run(staged.leaving, 1000)
         staged.reach("postcopy")
-        earlier = []
         for age in ages[1:]:
             wait_until(staged.relay.requested, "the released agent to hear a fault")
             earlier = list(staged.relay.connections)
