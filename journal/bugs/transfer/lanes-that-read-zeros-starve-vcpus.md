@@ -16,7 +16,7 @@ A vCPU that is queued on such a core does not run. That last step is inferred fr
 | Cores of their own for the agents | 0.15 | Shows the cause, but is the operator's choice and no cure |
 | All bulk at ordinary priority | cured | `thin-storm` then takes 6.8 s, not 4.9 |
 | A lane is ordinary from one batch of zeros until its next other batch | 0.17 (Xeon) | It also sleeps as an ordinary thread, and may still be one when a fault needs it |
-| **A lane is ordinary only while it reads or writes the zeros** | 0.05 (void, by 1.4% of steal) | Chosen |
+| **A lane is ordinary only while it reads or writes the zeros** | 0.05 and 0.07 (void, by 1.4 and 2.0% of steal) | Chosen. The move took 35 s |
 
 **Fix.** `Background::run` wraps `BatchReader::diff` at the source and `ArrivingVm::zero` at the destination, for a batch with more blocks than a frame can carry.
 `BatchSize` makes such a batch only where most blocks have not had to travel, so the rule needs no state. The lane takes no lock of the core meanwhile, and sleeps and reads requests at its usual priority.
