@@ -1,5 +1,6 @@
 """Fixtures: a rig with two hosts `a` and `b`, whose logs are shown when a test fails."""
 
+import json
 import os
 import re
 import subprocess
@@ -10,7 +11,7 @@ from database import why_no_kvm
 from qemu import versions
 from relay import Relay
 from released import programs, released  # noqa: F401 (fixtures)
-from rig import Rig
+from rig import PROGRAMS, Rig
 
 pytest.register_assert_rewrite("support", "counting")
 
@@ -95,6 +96,21 @@ def qemu(request, rig):
         return versions.program(request.param, rig.programs)
     except versions.NoSuchQemu as error:
         pytest.skip(str(error))
+
+
+@pytest.fixture
+def simulate(tmp_path):
+    """Plays a scenario of these VMs on virtual time, and returns their reports."""
+
+    def play(*vms, **scenario):
+        file = tmp_path / "scenario.json"
+        file.write_text(json.dumps(dict(vms=vms, **scenario)))
+        command = [PROGRAMS / "pageferry-sim", "--scenario", file, "--seed", "1"]
+        report = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+        assert all(vm["outcome"] == "completed" for vm in report["vms"])
+        return report["vms"]
+
+    return play
 
 
 @pytest.fixture

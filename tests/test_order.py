@@ -1,10 +1,6 @@
 """What precopy sends when. How much that leaves is checked on the simulator's exact time."""
 
-import json
-import subprocess
-
 import pytest
-from rig import PROGRAMS
 from rig.units import GiB
 from support import QUERIES, REWRITER, move, slow_link, spec
 
@@ -24,19 +20,6 @@ def database(share_of_link, **more):
         ops_per_s=share_of_link * LINK / 2**17,
         **more
     )
-
-
-@pytest.fixture
-def simulate(tmp_path):
-    def play(*vms, **scenario):
-        file = tmp_path / "scenario.json"
-        file.write_text(json.dumps(dict(vms=vms, **scenario)))
-        command = [PROGRAMS / "pageferry-sim", "--scenario", file, "--seed", "1"]
-        report = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
-        assert all(vm["outcome"] == "completed" for vm in report["vms"])
-        return report["vms"]
-
-    return play
 
 
 @pytest.mark.heavy
