@@ -22,7 +22,9 @@
 | [`pageferry check` said "ready" of files with which the agent cannot start](check-passed-what-cannot-start.md) | fixed |
 | [`max-rate` with an empty name capped the whole host](empty-name-caps-the-host.md) | fixed |
 | [An expired certificate, or a stepped clock, froze a postcopy that was cut](expired-certificate-froze-a-postcopy.md) | fixed |
+| [A fault was left on a stuck bulk lane beside idle urgent lanes](fault-left-on-bulk-beside-idle-urgent-lanes.md) | fixed |
 | [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
+| [A lasting storm of small faults kept bulk from the source's lock](faults-starve-bulk-of-the-lock.md) | fixed |
 | [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
 | [Lanes that read zeros starved the vCPUs](lanes-that-read-zeros-starve-vcpus.md) | fixed |
 | [A description that came late matched every machine](late-description-matched-everything.md) | fixed |
@@ -40,6 +42,7 @@
 | [Another VM's faults froze a paused VM for 5 s, and failed its move](paused-vm-starved-by-faults.md) | fixed |
 | [A paused VM's bulk held up the faults of its own load](paused-vms-bulk-delays-its-own-load.md) | fixed |
 | [One quiet pass could make precopy go on for thousands more](quiet-pass-prolongs-precopy.md) | fixed |
+| [The link's rate stayed low for as long as faults filled it](rate-stays-low-while-faults-fill-it.md) | fixed |
 | [An agent with cores of its own spun for ever when its lanes connected again](realtime-lanes-spun-in-openssl.md) | fixed |
 | [A downtime that QEMU had refused counted for pageferry](refused-downtime-counted.md) | fixed |
 | [A restart lifted an operator's cap on a managed move](restart-lifted-an-operators-cap.md) | fixed |
