@@ -33,6 +33,16 @@ The last row also has the other bug's cure. In turn with it, the code without ei
 **Fix.** Short storms lose if bulk competes with them, and lasting ones do not end without it. So `EagerMutex` keeps count of how long a thread of bulk has lately slept for locks, and lets a starved one sleep at the priority of urgent lanes.
 Urgent lanes run no more code than before, and a lane that was demoted for a flood is never raised.
 
+**The fix on the Xeon,** on 22 quiet cores with 3 GiB and a throttle of 50 ms, three times in turn. No run was void, and each was right in every byte. b1b81e6d collapses there too, so the bug is older than the new data path.
+
+| | faults | postcopy, s | late, s | fault p99, ms |
+| --- | --- | --- | --- | --- |
+| b1b81e6d | 784,000, 629,000, 783,000 | 12.3, 10.6, 12.2 | 12.3, 10.3, 12.2 | 2.7, 5.4, 2.7 |
+| the new data path without this fix and the rate's | 780,000, 763,000, 779,000 | 8.4, 7.4, 8.2 | 8.3, 7.2, 8.1 | 2.1, 1.8, 2.0 |
+| with both | 33,000, 48,000, 40,000 | 1.3, 1.3, 1.3 | 0.35, 0.46, 0.39 | 4.7, 2.5, 4.6 |
+
+The scenario as it stands, with 8 GiB, then had 23,000, 16,000 and 20,000 faults and 2.9 s of postcopy, with the link 94% busy.
+
 **What is left.** The lock is still the limit. After the throttle the EPYC's link is 58% busy, against 38 to 45% before. Serving faults outside that lock would remove the cause.
 
 **Test.** `EagerMutexTest` in [eager_mutex_test.cc](../../../src/os/eager_mutex_test.cc).
