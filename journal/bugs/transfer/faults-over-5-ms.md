@@ -1,6 +1,6 @@
 # With many vCPUs, the p99 of faults is over 5 ms
 
-**Open.** Nothing was tuned: this round had no time for work on speed.
+**Partly fixed.** [The faster data path](../../measurements/data-path-against-the-release.md) brought it to 7 to 11 ms. Every fault still takes turns at the source's lock.
 
 Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8: 79 to 111 ms at 768 GiB with 300 vCPUs, while the link was half busy, and 7.5 to 9.5 ms in database-2m.
 
@@ -9,4 +9,4 @@ Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8
 
 For 300 whole pages of 2 MiB at once no fix is possible: the wire alone needs 202 ms.
 
-**Test.** `test_a_databases_faults_are_served_within_5_ms` is expected to fail. It also plays a small thin-storm, whose p99 was 52 to 184 ms in six trials, so the failure is certain.
+**Test.** `test_a_databases_faults_are_served_within_5_ms` is expected to fail. Its small thin-storm once had 52 to 184 ms, and now passes on an idle Xeon. So it also plays a small crowd, which had 25 ms there and 78 under load.
