@@ -57,7 +57,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (134), [libvirt](bugs/libvirt/README.md) (67), [ownership](bugs/ownership/README.md) (153), [qemu](bugs/qemu/README.md) (87), [reporting](bugs/reporting/README.md) (69), [security](bugs/security/README.md) (31), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (26), [transfer](bugs/transfer/README.md) (55).
+All bugs, by area: [fleet](bugs/fleet/README.md) (135), [libvirt](bugs/libvirt/README.md) (67), [ownership](bugs/ownership/README.md) (153), [qemu](bugs/qemu/README.md) (87), [reporting](bugs/reporting/README.md) (69), [security](bugs/security/README.md) (31), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (26), [transfer](bugs/transfer/README.md) (55).
 <!-- to here -->
 
 ## The rest

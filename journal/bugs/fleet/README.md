@@ -120,6 +120,7 @@
 | [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
 | [A witness was replaced while its first copy was on its way](slow-witness-was-replaced-at-once.md) | fixed |
 | [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |
+| [A standby took a host's reboots for an outage of the active planner](standby-took-reboots-for-an-outage.md) | fixed |
 | [A user's suspend was laid on an order that had failed](suspend-was-laid-on-a-failed-order.md) | fixed |
 | [An `uncordon` that was not confirmed was acted on](unconfirmed-uncordon-acted-on.md) | fixed |
 | [`uncordon` did not end a drain that FleetLock had begun](uncordon-left-an-unplanned-drain.md) | fixed |

@@ -14,9 +14,12 @@ namespace pageferry::fleet {
 // planner that is in office.
 class Seekers {
  public:
-  void note_call(const std::string& host, Instant now) {
+  // A host that has just booted tries the planners in order, so its earlier calls do not count.
+  void note_call(const std::string& host, const std::string& boot_id, Instant now) {
     std::erase_if(calls_, [&](const auto& entry) { return now > entry.second.last + kLongestGap; });
-    calls_.try_emplace(host, now, now).first->second.last = now;
+    Calls& calls = calls_.try_emplace(host, boot_id, now, now).first->second;
+    if (calls.boot_id != boot_id) calls = {boot_id, now, now};
+    calls.last = now;
   }
 
   bool has_any(Instant now) const {
@@ -41,6 +44,7 @@ class Seekers {
   static constexpr Duration kPatience = 4 * kFleetSilence;
 
   struct Calls {
+    std::string boot_id;
     Instant first;
     Instant last;
   };

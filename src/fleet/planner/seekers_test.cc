@@ -12,7 +12,7 @@ TEST(Seekers, CountOnlyIfMostWitnessesKeepCalling) {
   Instant now;
   auto call_for = [&](Duration time, std::initializer_list<const char*> hosts) {
     for (Instant end = now + time; now < end; now += 1s) {
-      for (const char* host : hosts) seekers.note_call(host, now);
+      for (const char* host : hosts) seekers.note_call(host, "boot", now);
     }
     return seekers.has_most_of(intent, now);
   };
@@ -23,6 +23,15 @@ TEST(Seekers, CountOnlyIfMostWitnessesKeepCalling) {
   EXPECT_FALSE(call_for(1s, {"a", "b", "c"}));
 }
 
+TEST(Seekers, DoNotCountAHostThatCallsOnceAfterEachBoot) {
+  Seekers seekers;
+  Instant now;
+  for (const char* boot : {"first", "second", "third"}) seekers.note_call("a", boot, now += 8s);
+  EXPECT_FALSE(seekers.has_any(now));
+  for (int call = 0; call < 2; ++call) seekers.note_call("a", "third", now += 8s);
+  EXPECT_TRUE(seekers.has_any(now));
+}
+
 TEST(Seekers, DoNotCountIfMoreHostsMayAttendTheOtherPlanner) {
   v1::Intent intent;
   for (const char* host : {"a", "b", "c"}) intent.mutable_witnesses()->add_hosts(host);
@@ -30,7 +39,7 @@ TEST(Seekers, DoNotCountIfMoreHostsMayAttendTheOtherPlanner) {
   Seekers seekers;
   Instant now;
   for (; now < Instant() + 1min; now += 1s) {
-    for (const char* host : {"a", "b", "stranger"}) seekers.note_call(host, now);
+    for (const char* host : {"a", "b", "stranger"}) seekers.note_call(host, "boot", now);
   }
   EXPECT_FALSE(seekers.has_most_of(intent, now));
   intent.add_dead("e");
