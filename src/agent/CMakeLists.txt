@@ -7,21 +7,21 @@ pageferry_library(agent
   SOURCES
     config/config.cc
     config/link_rate.cc
-    host/as_shown.cc
-    host/census.cc
-    host/command.cc
-    host/departures.cc
-    host/headroom.cc
-    host/history.cc
-    host/host_facts.cc
-    host/acquaintances.cc host/launcher.cc host/launches.cc
-    host/left_paused.cc
-    host/metrics.cc
-    host/processes.cc
-    host/shown_figures.cc
-    host/state_file.cc
-    host/system_runtime.cc
-    host/vm_registry.cc
+    host/records/as_shown.cc
+    host/vmms/census.cc
+    host/resources/command.cc
+    host/records/departures.cc
+    host/resources/headroom.cc
+    host/records/history.cc
+    host/resources/host_facts.cc
+    host/records/acquaintances.cc host/vmms/launcher.cc host/vmms/launches.cc
+    host/vmms/left_paused.cc
+    host/resources/metrics.cc
+    host/resources/processes.cc
+    host/records/shown_figures.cc
+    host/records/state_file.cc
+    host/resources/system_runtime.cc
+    host/vmms/vm_registry.cc
     observing/critical_path.cc
     observing/fault_parts.cc
     observing/notes.cc
@@ -105,12 +105,12 @@ pageferry_test(agent
   SOURCES
     config/config_test.cc
     config/link_rate_test.cc
-    host/census_test.cc
-    host/hash_pool_test.cc
-    host/history_test.cc
-    host/acquaintances_test.cc host/launcher_test.cc
-    host/spare_memory_test.cc
-    host/vm_registry_test.cc
+    host/vmms/census_test.cc
+    host/resources/hash_pool_test.cc
+    host/records/history_test.cc
+    host/records/acquaintances_test.cc host/vmms/launcher_test.cc
+    host/resources/spare_memory_test.cc
+    host/vmms/vm_registry_test.cc
     observing/critical_path_test.cc
     observing/fault_parts_test.cc
     observing/notes_test.cc

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "agent/dry_run/inquiry.h"
-#include "agent/host/headroom.h"
+#include "agent/host/resources/headroom.h"
 #include "agent/libvirt/postcopy_end.h"
 #include "agent/whereabouts.h"
 #include "core/ownership/attempts.h"

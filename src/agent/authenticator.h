@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/config/config.h"
-#include "agent/host/launcher.h"
+#include "agent/host/vmms/launcher.h"
 #include "agent/libvirt/domains.h"
 #include "core/handover/ending.h"
 #include "core/handover/ledger.h"

@@ -5,7 +5,7 @@
 
 #include "agent/dry_run/agreement.h"
 #include "agent/dry_run/dry_run.h"
-#include "agent/host/headroom.h"
+#include "agent/host/resources/headroom.h"
 #include "agent/requests.h"
 #include "base/move_id.h"
 #include "core/ownership/staleness.h"

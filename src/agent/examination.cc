@@ -8,9 +8,9 @@
 #include <ranges>
 #include <sstream>
 
-#include "agent/host/command.h"
-#include "agent/host/headroom.h"
-#include "agent/host/processes.h"
+#include "agent/host/resources/command.h"
+#include "agent/host/resources/headroom.h"
+#include "agent/host/resources/processes.h"
 #include "agent/libvirt/libvirtd.h"
 #include "daemon/printable.h"
 #include "vmm/socket.h"

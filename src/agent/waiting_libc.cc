@@ -21,7 +21,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "agent/host/headroom.h"
+#include "agent/host/resources/headroom.h"
 #include "os/wait.h"
 
 namespace pageferry {

@@ -11,8 +11,8 @@
 
 #include "daemon/printable.h"
 #include "os/wait.h"
-#include "vmm/qemu/launch.h"
-#include "vmm/qemu/safety.h"
+#include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/launch/launch.h"
 
 namespace pageferry::cli {
 namespace {

@@ -7,9 +7,9 @@
 #include "vmm/boot_question.h"
 #include "vmm/departure.h"
 #include "vmm/fence/fence.h"
-#include "vmm/qemu/launch.h"
-#include "vmm/qemu/named_files.h"
-#include "vmm/qemu/teller.h"
+#include "vmm/qemu/launch/launch.h"
+#include "vmm/qemu/launch/named_files.h"
+#include "vmm/qemu/launch/teller.h"
 
 namespace pageferry::cli {
 namespace {

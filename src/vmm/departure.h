@@ -12,7 +12,7 @@ namespace pageferry::vmm {
 
 // The record that a VM may run on another host. There is one for each name,
 // beside the agent's socket, and anyone can read it. It never expires. The agent keeps them, as
-// agent/host/departures.h says.
+// agent/host/records/departures.h says.
 struct Departure {
   // When it refuses a boot.
   enum class Refuses : uint8_t {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "agent/host/host_facts.h"
+#include "agent/host/resources/host_facts.h"
 #include "agent/migration/dial.h"
 
 namespace pageferry {

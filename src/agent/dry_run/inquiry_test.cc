@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "agent/host/fake_pool.h"
-#include "agent/host/host_facts.h"
+#include "agent/host/resources/fake_pool.h"
+#include "agent/host/resources/host_facts.h"
 
 namespace pageferry {
 namespace {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "agent/host/census.h"
+#include "agent/host/vmms/census.h"
 #include "agent/roster.h"
 
 namespace pageferry {

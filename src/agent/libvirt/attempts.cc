@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "agent/host/host_facts.h"
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
+#include "agent/host/resources/host_facts.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
 #include "os/scratch_dir.h"
 #include "os/wall_clock.h"
 

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "agent/host/history.h"
+#include "agent/host/records/history.h"
 #include "agent/libvirt/libvirt_control.h"
 
 namespace pageferry {

@@ -10,7 +10,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
 #include "agent/migration/offer_note.h"
 #include "os/process.h"
 

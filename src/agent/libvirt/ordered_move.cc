@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "agent/config/config.h"
-#include "agent/host/command.h"
+#include "agent/host/resources/command.h"
 #include "agent/libvirt/attempts.h"
 #include "agent/libvirt/last_words.h"
 #include "agent/observing/status.h"

@@ -7,8 +7,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "agent/host/command.h"
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
+#include "agent/host/resources/command.h"
 #include "agent/libvirt/last_words.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"

@@ -2,7 +2,7 @@
 
 #include <sstream>
 
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
 #include "base/units.h"
 #include "daemon/log.h"
 #include "os/reboot_notice.h"

@@ -4,8 +4,8 @@
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
-#include "agent/host/host_facts.h"
-#include "agent/host/processes.h"
+#include "agent/host/resources/host_facts.h"
+#include "agent/host/resources/processes.h"
 #include "agent/libvirt/domains.h"
 #include "agent/membership/foreign_vms.h"
 #include "agent/membership/packaged_mover.h"

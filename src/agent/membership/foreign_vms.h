@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "agent/host/processes.h"
+#include "agent/host/resources/processes.h"
 #include "base/result.h"
 #include "base/units.h"
 #include "pageferry/v1/agent.pb.h"

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <set>
 
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
 #include "os/fd.h"
 #include "pageferry/v1/fleet.pb.h"
 

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "agent/api/fake_control.h"
-#include "agent/host/fake_pool.h"
-#include "agent/host/host_facts.h"
+#include "agent/host/resources/fake_pool.h"
+#include "agent/host/resources/host_facts.h"
 #include "agent/membership/disk_store.h"
 #include "base/fleet_timing.h"
 #include "os/reboot_notice.h"

@@ -1,6 +1,6 @@
 #include "agent/migration/acceptor.h"
 
-#include "agent/host/headroom.h"
+#include "agent/host/resources/headroom.h"
 #include "daemon/log.h"
 
 namespace pageferry {

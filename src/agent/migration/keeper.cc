@@ -7,7 +7,7 @@
 
 #include <csignal>
 
-#include "agent/host/command.h"
+#include "agent/host/resources/command.h"
 #include "daemon/log.h"
 #include "os/random.h"
 #include "vmm/socket.h"

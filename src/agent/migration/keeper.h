@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "agent/host/vm_registry.h"
+#include "agent/host/vmms/vm_registry.h"
 #include "agent/migration/ledger_file.h"
 
 namespace pageferry {

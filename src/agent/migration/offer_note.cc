@@ -9,7 +9,7 @@
 #include <array>
 #include <charconv>
 
-#include "agent/host/state_file.h"
+#include "agent/host/records/state_file.h"
 #include "os/fd.h"
 
 namespace pageferry::offer_note {

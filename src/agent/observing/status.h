@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "agent/host/as_shown.h"
+#include "agent/host/records/as_shown.h"
 #include "agent/observing/time_left.h"
 #include "core/ownership/move.h"
 #include "pageferry/v1/agent.pb.h"

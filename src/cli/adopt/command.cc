@@ -19,7 +19,7 @@
 #include "cli/text.h"
 #include "daemon/config_reader.h"
 #include "os/memfd.h"
-#include "vmm/qemu/launch.h"
+#include "vmm/qemu/launch/launch.h"
 
 namespace pageferry::cli {
 namespace {

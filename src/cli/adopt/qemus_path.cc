@@ -5,7 +5,7 @@
 
 #include <cstdlib>
 
-#include "vmm/qemu/launch.h"
+#include "vmm/qemu/launch/launch.h"
 
 namespace pageferry::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "vmm/key_socket.h"
-#include "vmm/qemu/teller.h"
+#include "vmm/qemu/launch/teller.h"
 #include "vmm/socket.h"
 
 namespace pageferry::libvirt {

@@ -9,8 +9,8 @@
 #include "os/reboot_notice.h"
 #include "vmm/boot_question.h"
 #include "vmm/libvirt/domain.h"
-#include "vmm/qemu/safety.h"
-#include "vmm/qemu/teller.h"
+#include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/launch/teller.h"
 
 namespace pageferry::libvirt {
 namespace {

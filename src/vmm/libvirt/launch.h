@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "vmm/libvirt/command_line.h"
-#include "vmm/qemu/launch.h"
+#include "vmm/qemu/launch/launch.h"
 
 // How `pageferry-qemu` puts the proxy between libvirt and a domain's QEMU.
 namespace pageferry::libvirt {

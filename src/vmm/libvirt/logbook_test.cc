@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "vmm/libvirt/test_domain.h"
-#include "vmm/qemu/commands.h"
+#include "vmm/qemu/hooks/commands.h"
 
 namespace pageferry::libvirt {
 namespace {

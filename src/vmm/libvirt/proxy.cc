@@ -17,7 +17,7 @@
 #include "vmm/libvirt/line_socket.h"
 #include "vmm/libvirt/managed_vm.h"
 #include "vmm/libvirt/migration_port.h"
-#include "vmm/qemu/teller.h"
+#include "vmm/qemu/launch/teller.h"
 
 namespace pageferry::libvirt {
 namespace {

@@ -7,7 +7,7 @@
 #include "os/wait.h"
 #include "vmm/libvirt/line_socket.h"
 #include "vmm/libvirt/migration_port.h"
-#include "vmm/qemu/launch.h"
+#include "vmm/qemu/launch/launch.h"
 
 namespace pageferry::libvirt {
 namespace {

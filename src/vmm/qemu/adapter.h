@@ -6,10 +6,10 @@
 #include <mutex>
 
 #include "base/synchronized.h"
-#include "vmm/qemu/errand.h"
+#include "vmm/qemu/hooks/errand.h"
+#include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/machine.h"
-#include "vmm/qemu/run_fence.h"
-#include "vmm/qemu/safety.h"
+#include "vmm/qemu/run_control/run_fence.h"
 
 // Joins libpageferry's callbacks to the QEMU that this process is.
 namespace pageferry::qemu {

@@ -5,9 +5,9 @@
 
 #include <charconv>
 
-#include "vmm/qemu/launch.h"
+#include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/launch/launch.h"
 #include "vmm/qemu/machine.h"
-#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {

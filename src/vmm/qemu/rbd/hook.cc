@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/synchronized.h"
+#include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/image.h"
-#include "vmm/qemu/safety.h"
 
 namespace pageferry::qemu {
 namespace {

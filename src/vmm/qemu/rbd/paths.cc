@@ -1,6 +1,6 @@
 #include "vmm/qemu/rbd/paths.h"
 
-#include "vmm/qemu/monitor.h"
+#include "vmm/qemu/hooks/monitor.h"
 
 namespace pageferry::qemu {
 

@@ -1,0 +1,262 @@
+#include "vmm/qemu/dirty_log/dirty_log.h"
+
+#include <fmt/ranges.h>
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/layout.h"
+#include "os/wait.h"
+#include "vmm/qemu/hooks/mappings.h"
+
+namespace pageferry::qemu {
+namespace {
+
+// QEMU has three users of its log, each with a flag. The end of any migration clears one, and
+// calc-dirty-rate another. This one is set-vcpu-dirty-limit's, which needs KVM's dirty ring, and
+// with that we keep no log. So nothing else can turn our log off.
+constexpr unsigned kOurFlag = 1 << 2;
+
+// QEMU has a bitmap for displays, one for TCG's code, and one for migration.
+constexpr unsigned kDisplayBitmap = 0;
+constexpr unsigned kMigrationBitmap = 2;
+
+constexpr uint64_t kBytesPerWord = 64 * kBlockBytes;
+constexpr uint64_t kWordsPerPiece = 8 * kGiB / kBytesPerWord;
+
+// A sync holds QEMU's big lock, for longer the larger the VM. Within a pass, the next one waits
+// this many times as long as the last one took.
+constexpr int kSyncSpacing = 20;
+
+// Marks are taken within milliseconds, unless that very thread is stalled.
+constexpr Duration kPatienceForMarks = 1s;
+
+// The start of QEMU's RAMList.
+struct RamList {
+  struct Bitmap {
+    void* rcu[2];
+    uint64_t* first_piece;  // The others follow.
+  };
+
+  pthread_mutex_t mutex;
+  bool mutex_is_initialized;
+  RamBlock* last_used;
+  RamBlock* first_block;
+  const Bitmap* bitmaps[3];
+};
+
+}  // namespace
+
+Result<> DirtyLog::install() {
+  static DirtyLog* installed = nullptr;  // QEMU gives a command no context.
+  installed = this;
+  return call_before_copies([] { installed->yield(); });
+}
+
+void DirtyLog::yield_unless(std::function<bool()> is_wanted) {
+  BigLock lock(qemu_);
+  is_wanted_ = std::move(is_wanted);
+}
+
+Result<> DirtyLog::check_usable() {
+  PF_TRY(check_version());
+  PF_TRY(link_.check());
+  if (*uses_kvm_ && uses_dirty_ring_())
+    return fail("KVM's dirty ring can overflow, and then misses writes");
+  BigLock lock(qemu_);
+  return devices_.check_all_known();
+}
+
+Result<> DirtyLog::start() {
+  if (saved_) return fail("the VM has been saved already");
+  PF_TRY(check_usable());
+  if (Result<> turned_on = turn_on(); !turned_on) {
+    stop();
+    return turned_on;
+  }
+  wanted_ = true;
+  next_sync_ = {};
+  return {};
+}
+
+// What this cannot see, or what is mapped later, is left to the agent's audit.
+Result<> DirtyLog::look_for_other_writers() {
+  std::vector<MapsEntry> ours;
+  for (const pageferry_region& region : ram_.regions()) {
+    struct stat file{};
+    if (::fstat(region.fd, &file) != 0) return fail_errno("examining a memory backend's file");
+    ours.push_back(
+        {.bytes = region.length, .offset = region.offset, .file = {file.st_dev, file.st_ino}});
+  }
+  return check_no_other_writers(std::move(ours));
+}
+
+Result<> DirtyLog::turn_on() {
+  PF_TRY(look_for_other_writers());
+  {
+    BigLock lock(qemu_);
+    if (is_wanted_ && !is_wanted_()) return fail("the move has been called off");
+    PF_TRY(find_bitmap());
+    PF_TRY(blocker_.raise(Blocker::kDirtyLog));
+    on_ = true;
+    has_yielded_ = false;
+    start_(kOurFlag, nullptr);
+    if ((*qemu_.global_dirty_tracking & kOurFlag) == 0) return fail("a device cannot log writes");
+    PF_TRY(guard_.start());
+  }
+  // `loadvm` lets go of the big lock between its reset, which the guard may just have missed, and
+  // its writes, which leave no mark. QEMU answers no command until it has finished.
+  PF_TRY(monitor_.execute("query-status"));
+  return {};
+}
+
+// What the adapter does with the log, and each listed device, was read in the sources of these
+// releases, and tested on them. Of builds with patches of their own, only Debian's were tested.
+Result<> DirtyLog::check_version() {
+  constexpr std::string_view kKnown[] = {"7.2", "8.2", "9.2", "10.0", "10.1", "11.1"};
+  constexpr int kFirstSnapshot = 50;  // On the way to the next release.
+  const Json version = PF_TRY(monitor_.execute("query-version"));
+  const int micro = version["qemu"].value("micro", kFirstSnapshot);
+  const std::string name = PF_TRY(version_of(monitor_)).name(),
+                    build = version.value("package", "");
+  const bool is_upstreams = build.empty() || build == fmt::format("v{}.{}", name, micro);
+  const bool is_debians = build.starts_with("Debian ") && !build.contains("ubuntu");
+  if (std::ranges::count(kKnown, name) > 0 && micro < kFirstSnapshot &&
+      (is_upstreams || is_debians))
+    return {};
+  return fail(
+      "the dirty log of QEMU {}.{}{} is not known to be safe; that of {} is, as released or as "
+      "Debian builds it",
+      name, micro, build.empty() ? "" : " (" + build + ")", fmt::join(kKnown, ", "));
+}
+
+// QEMU exports no way to read its bitmap but to clear it and protect the memory again, which takes
+// several times as long. So the bitmap is read where it lies.
+Result<> DirtyLog::find_bitmap() {
+  RamBlock* first = nullptr;
+  for_each_block_(
+      [](RamBlock* block, void* found) {
+        *static_cast<RamBlock**>(found) = block;
+        return 1;
+      },
+      static_cast<void*>(&first));
+  const auto* list = static_cast<const RamList*>(ram_list_);
+  if (list->first_block != first) return fail("this QEMU's list of RAM has an unknown layout");
+
+  uint64_t end = 0;
+  for (size_t i = 0; i < ram_.blocks().size(); ++i) {
+    end = std::max(end, offset_of_(ram_.blocks()[i].block) + ram_.regions()[i].length);
+  }
+  uint64_t* const* pieces = &list->bitmaps[kMigrationBitmap]->first_piece;
+  pieces_.assign(pieces, pieces + divide_up(end, kWordsPerPiece * kBytesPerWord));
+  return {};
+}
+
+Result<> DirtyLog::collect(Spot start, uint64_t length, uint64_t* bitmap) {
+  if (!wanted_) return fail("the move has been called off");
+  if (!saved_) sync_if_due(start);
+  // QEMU starts each block at a word of the bitmap.
+  uint64_t address = offset_of_(ram_.blocks()[start.region].block) + start.offset;
+  std::span words(bitmap, divide_up(length, kBytesPerWord));
+  if (read(address / kBytesPerWord, words) && !saved_) take(start, length, words);
+  for (Spot block : unmarked_) {
+    uint64_t offset = block.offset - start.offset;
+    if (block.region != start.region || offset >= length) continue;
+    words[offset / kBytesPerWord] |= 1ULL << offset % kBytesPerWord / kBlockBytes;
+  }
+  if (uint64_t rest = length % kBytesPerWord / kBlockBytes) words.back() &= (1ULL << rest) - 1;
+  if (has_yielded_) return fail("the move has been called off");
+  return guard_.check();
+}
+
+void DirtyLog::sync_if_due(Spot start) {
+  bool new_pass = start <= std::exchange(last_start_, start);
+  if (!new_pass && now() < next_sync_) return;
+  BigLock lock(qemu_);
+  Instant began = now();
+  sync_(false);
+  next_sync_ = now() + (now() - began) * kSyncSpacing;
+}
+
+// Returns whether any block is dirty.
+bool DirtyLog::read(uint64_t first_word, std::span<uint64_t> words) const {
+  bool any = false;
+  for (uint64_t i = 0; i < words.size(); ++i) {
+    uint64_t index = first_word + i;
+    std::atomic_ref word(pieces_[index / kWordsPerPiece][index % kWordsPerPiece]);
+    if (uint64_t bits = word.load(std::memory_order_relaxed)) {
+      words[i] = bits;
+      any = true;
+    }
+  }
+  return any;
+}
+
+// Clears the range's marks, and has KVM or TCG trap the next write to each marked block. As in
+// QEMU's own migration, that takes no big lock, so the guest's devices are not held up.
+void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) {
+  register_with_rcu(qemu_);
+  auto clear = [&](unsigned bitmap) {
+    MemoryRegion* region = ram_.blocks()[start.region].region;
+    return std::unique_ptr<Snapshot, decltype(free_)>(
+        snapshot_and_clear_(region, start.offset, length, bitmap), free_);
+  };
+  std::unique_lock clearing(clearing_);
+  if (has_yielded_) return;  // The marks are another's now.
+  auto snapshot = clear(kMigrationBitmap);
+  clearing.unlock();
+  std::copy_n(reinterpret_cast<const uint64_t*>(snapshot.get() + 1), words.size(), words.begin());
+  if (!*uses_tcg_) return;
+
+  // TCG marks a block and then stores, so such stores must land before the block is copied. A vCPU
+  // that saw the mark may also have dropped its trap after we set it. Clearing a bitmap that is not
+  // used for RAM sets the traps again.
+  BigLock lock(qemu_);
+  await_tcg_vcpus_();
+  clear(kDisplayBitmap);
+  await_tcg_vcpus_();
+}
+
+void DirtyLog::stop() {
+  wanted_ = false;
+  if (on_ && !saved_) turn_off();
+}
+
+void DirtyLog::after_stop() {
+  if (!on_) return;
+  BigLock lock(qemu_);
+  unmarked_ = devices_.unmarked_blocks();
+}
+
+void DirtyLog::after_resume() {
+  unmarked_.clear();
+  guard_.expect_own_migration(false);
+  saved_ = false;
+  if (!wanted_) stop();
+}
+
+void DirtyLog::turn_off() {
+  BigLock lock(qemu_);
+  on_ = false;
+  guard_.stop();
+  release();
+}
+
+// This runs on QEMU's main thread, with the big lock. The rest is left to stop().
+void DirtyLog::yield() {
+  if (!on_ || has_yielded_ || guard_.expects_own_migration() || !is_wanted_ || is_wanted_()) return;
+  std::unique_lock clearing(clearing_, kPatienceForMarks);
+  if (!clearing) return;
+  has_yielded_ = true;
+  release();
+}
+
+void DirtyLog::release() {
+  // QEMU aborts if a flag is cleared that it could not set.
+  if ((*qemu_.global_dirty_tracking & kOurFlag) != 0) stop_(kOurFlag);
+  blocker_.lower(Blocker::kDirtyLog);
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,41 @@
+#include "vmm/qemu/disks/block_graph.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+#include <string_view>
+
+namespace pageferry::qemu::block_layer {
+
+constexpr unsigned kRoleHoldsData = 0x1;
+
+Driver* find_driver_in(BlockDriverState* node, void* functions) {
+  std::span words(reinterpret_cast<void**>(node), 3);  // Only flags come before it.
+  auto found = std::ranges::find(words, functions);
+  return found != words.end() ? reinterpret_cast<Driver*>(&*found) : nullptr;
+}
+
+const char* find_options_in(BlockDriverState* node) {
+  constexpr size_t kMostBytesToName = 128;
+  const std::string_view start(reinterpret_cast<const char*>(node), kMostBytesToName);
+  const size_t at = start.find(R"(json:{")");
+  return at != std::string_view::npos ? &start[at] : nullptr;
+}
+
+std::vector<BdrvChild*> parts_beside(BdrvChild* primary) {
+  if (primary == nullptr || primary->link == nullptr || *primary->link != primary) return {};
+  auto parent = reinterpret_cast<uintptr_t>(primary->parent);
+  auto link_of = [](BdrvChild* child) { return reinterpret_cast<uintptr_t>(child->link); };
+  BdrvChild* child = primary;
+  while (link_of(child) - parent >= ::malloc_usable_size(primary->parent))
+    child = reinterpret_cast<BdrvChild*>(link_of(child) - offsetof(BdrvChild, next));
+  std::vector<BdrvChild*> parts;
+  for (; child != nullptr; child = child->next) {
+    if (child != primary && (child->role & kRoleHoldsData) != 0) parts.push_back(child);
+  }
+  return parts;
+}
+
+}  // namespace pageferry::qemu::block_layer

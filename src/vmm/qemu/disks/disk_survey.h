@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <map>
+#include <mutex>
+#include <tuple>
+
+#include "base/synchronized.h"
+#include "base/traits.h"
+#include "vmm/qemu/disks/base_reader.h"
+#include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/disks/image_digest.h"
+#include "vmm/qemu/hooks/exports.h"
+
+namespace pageferry::qemu {
+
+// Finds out which files QEMU really has open behind the guest's disks, and whether it could let go
+// of them. It must never be destroyed.
+class DiskSurvey {
+ public:
+  // With `changes_cds`, a destination offers to take a VM whose CD has other data.
+  DiskSurvey(const Exports& qemu, bool changes_cds) : qemu_(qemu), changes_cds_(changes_cds) {}
+
+  // Of which images it reads samples, unless it has since they last changed.
+  enum class Sampling { kNone, kReadOnly, kAll };
+
+  // Fails with why the VM cannot leave or, in a QEMU that waits for one, why it cannot come.
+  // It takes the big lock, but does not hold it while it looks at files.
+  Result<Traits::Disks> take(Sampling sampling);
+
+  struct Findings {
+    Traits::Disks disks;
+    std::string unread_base;  // One that has to be read before they can be compared.
+  };
+
+  // For one thread, which must not wait for the big lock or for storage. It finds no disks if
+  // either takes long.
+  Result<Findings> take_in_time();
+
+  // Begins to read the bases, so that a move need not wait for that. It takes the big lock.
+  void read_ahead();
+  // Adds what has been read of them by then. Returns the name of one that is unread, or nothing.
+  std::string await_bases(Traits::Disks& disks, Instant deadline);
+  void handle_ending() { bases_.stop_watching(); }
+
+ private:
+  struct Digests {
+    FileVersion version;
+    uint64_t of_file = 0;
+  };
+
+  // If a read-only image's name has come to stand for another file with the very same data, that
+  // file takes its place.
+  void follow_name(block_layer::Image& image, bool may_read);
+  // Fills in what the file system knows. Returns whether the image's name still stands for it.
+  Result<bool> identify(block_layer::Image& image, Sampling sampling);
+
+  const Exports& qemu_;
+  const bool changes_cds_;
+  Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
+  std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
+  std::map<std::pair<FileVersion, FileVersion>, bool> are_equal_;
+  Synchronized<std::string> being_compared_;
+  std::future<Result<Traits::Disks>> under_way_;
+  std::packaged_task<Result<Traits::Disks>()> next_look_;
+  std::atomic<bool> is_due_ = false;
+  BaseReader bases_;
+  bool has_thread_ = false;
+};
+
+}  // namespace pageferry::qemu

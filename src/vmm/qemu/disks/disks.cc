@@ -1,0 +1,182 @@
+#include "vmm/qemu/disks/disks.h"
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "os/wait.h"
+#include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/hooks/commands.h"
+#include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/inspect/description.h"
+#include "vmm/qemu/launch/hazards.h"
+
+namespace pageferry::qemu {
+namespace {
+
+using Error::Kind::kRefused;
+using Format = std::array<char, 8>;
+
+constexpr Format kInventory = {'P', 'F', 'I', 'N', 'V', 'E', 'N', 'T'};
+constexpr Duration kPatienceForBases = 1s;  // It counts against the agent's pause_timeout.
+constexpr const char* kTraits = "traits";
+// b1b81e6d's adapter adds this to a state's inventory. The traits say the same.
+constexpr const char* kReplaced = "the image that was replaced while the VM had it open";
+
+// A state ends with three inventories, each as JSON and followed by this: one of traits, one of
+// sizes, and one of all else that the destination must match.
+struct Trailer {
+  uint64_t inventory_bytes = 0;
+  Format format = kInventory;
+};
+
+std::string with_trailer(const Inventory& inventory) {
+  std::string text = Json(inventory).dump(-1, ' ', false, Json::error_handler_t::replace);
+  Trailer trailer{.inventory_bytes = text.size()};
+  return text.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+}
+
+Inventory take_last_inventory(std::span<const char>& state) {
+  Trailer trailer;
+  if (state.size() < sizeof trailer) return {};
+  size_t end = state.size() - sizeof trailer;
+  std::memcpy(&trailer, &state[end], sizeof trailer);
+  if (trailer.format != kInventory || trailer.inventory_bytes > end) return {};
+
+  std::span text = state.subspan(end - trailer.inventory_bytes, trailer.inventory_bytes);
+  state = state.first(end - text.size());
+  return Json::parse(text.begin(), text.end()).get<Inventory>();
+}
+
+bool has_copy_to_sample(const Traits::Disks& sources, const Traits::Disks& own) {
+  return std::ranges::any_of(own, [&](const auto& each) {
+    if (!sources.contains(each.first)) return false;
+    const ImageTraits &there = sources.at(each.first).images[0], &here = each.second.images[0];
+    return !has_same_inode(here, there) && there.digest != 0 && here.digest == 0;
+  });
+}
+
+std::vector<block_layer::Node> list_nodes(const Exports& qemu) {
+  BigLock lock(qemu);
+  return block_layer::nodes();
+}
+
+}  // namespace
+
+Result<> Disks::open() {
+  PF_TRY(block_layer::check_exports());
+  survey_.read_ahead();
+  if (!managed_) started_with_ = PF_TRY(take_inventory(qemu_, monitor_));
+  return {};
+}
+
+// A manager decides by itself whether a cache is safe, and its user can overrule that.
+Result<> Disks::check_drivers() const {
+  for (const block_layer::Node& node : list_nodes(qemu_)) {
+    PF_TRY(check_block_driver(node.driver));
+    if (managed_ || !node.skips_flushes) continue;
+    // QEMU names a temporary overlay so, and never flushes one.
+    if (std::filesystem::path(node.file).stem() == "vl") {
+      return fail(kRefused,
+                  "a disk has snapshot=on, and its temporary overlay would stay behind. Give it an "
+                  "overlay on shared storage");
+    }
+    return fail(kRefused,
+                "the disk {} has cache=unsafe or no-flush, so its last writes would stay in this "
+                "host's cache. Use cache=none or cache=writeback",
+                node.file);
+  }
+  return {};
+}
+
+Result<Traits> Disks::describe(const Traits& lasting) {
+  Traits traits = PF_TRY(with_roms(qemu_, lasting));
+  // What is not found in time is compared in the pause, as all is once more.
+  Result<DiskSurvey::Findings> found = survey_.take_in_time();
+  if (!found) {
+    traits.obstacle = found.error().message;
+    return traits;
+  }
+  traits.disks = std::move(found->disks);
+  if (!found->unread_base.empty())
+    traits.pending = fmt::format("finish reading the base {}", found->unread_base);
+  return traits;
+}
+
+Result<> Disks::prepare_to_leave() {
+  leaving_ = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
+  std::string unread = survey_.await_bases(leaving_, now() + kPatienceForBases);
+  if (!unread.empty())  // No destination could load such a state.
+    return fail(kRefused, "QEMU is still reading the base {}. Try again soon", unread);
+  BigLock lock(qemu_);
+  for (const std::string& name : block_layer::transient_bitmaps())
+    say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});
+  return {};
+}
+
+Result<> Disks::note_present() {
+  if (!managed_) present_ = PF_TRY(take_inventory(qemu_, monitor_));
+  if (leaving_.empty()) return {};
+  Traits::Disks at_rest = PF_TRY(survey_.take(DiskSurvey::Sampling::kNone));
+  for (auto& [address, disk] : at_rest) {
+    disk.is_at_rest = true;
+    disk.is_copied = leaving_[address].is_copied;  // A manager has ended its mirrors by now.
+  }
+  leaving_ = std::move(at_rest);
+  return {};
+}
+
+Disks::Demands Disks::demands(const Traits& lasting) {
+  Inventory needs =
+      qemu::demands(started_with_, present_,
+                    {.addresses = monitor_.has_seen_an_unplug(),
+                     .sizes = has_seen_a_resize(),
+                     .rest = monitor_.has_seen_a_job_or_an_unplug() || has_seen_a_swap()});
+  for (const std::string& thing : changed_earlier_) needs[thing] = present_[thing];
+  bool has_changed = !needs.empty();
+  needs.insert(ram_.inventory().begin(), ram_.inventory().end());
+  // The agents compare these first, but not if one has outlived this QEMU.
+  Traits traits{.cpu = lasting.cpu, .cpu_settings = lasting.cpu_settings, .disks = leaving_};
+  std::string bytes = with_trailer({{kTraits, traits.text(SIZE_MAX)}});
+  // A commit makes a base as large as its overlay.
+  bool tells_sizes = !managed_ && monitor_.has_seen_a_job_or_an_unplug();
+  bytes += with_trailer(tells_sizes ? sizes_in(present_) : Inventory());
+  return {bytes + with_trailer(needs), has_changed};
+}
+
+Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
+                                                   const Traits& lasting) {
+  Inventory needs = take_last_inventory(state);
+  needs.erase(kReplaced);
+  Inventory own = present_;
+  own.insert(ram_.inventory().begin(), ram_.inventory().end());
+  PF_TRY(check_same(needs, own));
+  PF_TRY(check_same(take_last_inventory(state), own));
+  Traits sources = Traits::parse(take_last_inventory(state)[kTraits]), traits = lasting;
+  traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
+  if (has_copy_to_sample(sources.disks, traits.disks))
+    traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kAll));
+  // One that has been written since the move began may still have the same data.
+  if (!check_can_run(sources, traits)) survey_.await_bases(traits.disks, now() + kPatienceForBases);
+  PF_TRY(check_can_run(sources, traits));
+  changed_cds_.clear();
+  for (const auto& [address, disk] : traits.disks) {
+    if (sources.disks.contains(address) && needs_change_of_cd(sources.disks[address], disk))
+      changed_cds_.insert(address);
+  }
+  for (const auto& [thing, _] : needs) {
+    if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
+  }
+  return state;
+}
+
+void Disks::handle_loaded() {
+  if (changed_cds_.empty()) return;
+  BigLock lock(qemu_);
+  for (const std::string& address : changed_cds_) {
+    say({"the CD at ", address, " has other data on this host, so the guest sees it changed"});
+    block_layer::signal_change_of_cd(qemu_, address);
+  }
+}
+
+}  // namespace pageferry::qemu

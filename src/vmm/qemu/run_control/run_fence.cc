@@ -1,0 +1,379 @@
+#include "vmm/qemu/run_control/run_fence.h"
+
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <thread>
+
+#include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/disks/jobs.h"
+#include "vmm/qemu/disks/open_hook.h"
+#include "vmm/qemu/hooks/monitor.h"
+#include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/rbd/hook.h"
+#include "vmm/qemu/rbd/paths.h"
+
+namespace pageferry::qemu {
+namespace {
+
+using Kind = fence::MarkFile::Kind;
+
+constexpr Duration kBetweenLooks = 100ms;
+constexpr int kRunStatePaused = 4;
+
+RunFence* installed = nullptr;  // QEMU gives a command no context.
+
+// Each host has its own copy of a firmware's variables.
+bool is_disk_to_mark(const Json& drive) {
+  return drive.contains("qdev") && !drive.value("qdev", "").starts_with("/machine/system.flash") &&
+         drive.contains("inserted") && !drive["inserted"].value("ro", false);
+}
+
+bool has_tables(const Json& image) {
+  constexpr std::array kFormats{"qcow2", "qcow", "qed", "vmdk", "vdi", "vhdx", "vpc", "parallels"};
+  return std::ranges::count(kFormats, image.value("format", "")) > 0;
+}
+
+// QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so. If they
+// are lazy by an option, only the image's dirty flag shows that, from its first allocation on.
+bool is_written_as_it_opens(const Json& inserted) {
+  const Json* image = &inserted.at("image");
+  while (!has_tables(*image) && image->contains("backing-image"))  // It is a filter.
+    image = &image->at("backing-image");
+  return image->value(Json::json_pointer("/format-specific/data/lazy-refcounts"), false) ||
+         image->value("dirty-flag", false) ||
+         block_layer::has_persistent_bitmaps(inserted.at("node-name"));
+}
+
+}  // namespace
+
+RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
+    : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory(), open_rbd_store),
+      gate_(gate) {
+  gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
+  gate.commands().on_plug([this] {
+    MemoryPatience patience;
+    follow_disks();
+    forget_stream();  // The VM stays, so that was the memory of a snapshot.
+    if (is_of_a_boot_ && !has_run_) std::ignore = note_tables();  // A plug cannot be refused.
+  });
+  using Handler = void(void* context, bool running, int state);
+  auto* add_handler =
+      exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio");
+  auto* add_notifier = exported<void(Notifier*)>("qemu_add_machine_init_done_notifier");
+  if (add_handler == nullptr || add_notifier == nullptr) return;  // The gate refuses such a QEMU.
+  machine_built_.notify = [](Notifier* notifier, void*) {
+    MemoryPatience patience;
+    static_cast<RunFence*>(notifier->context)->handle_machine_built();
+    return 0;
+  };
+  add_notifier(&machine_built_);
+  // This comes ahead of the gate's, where the ledger notes the run. The storage may hang, and a
+  // QEMU that is killed for that has to count as one that never ran.
+  add_handler(
+      [](void* context, bool running, int) {
+        MemoryPatience patience;
+        auto& self = *static_cast<RunFence*>(context);
+        if (running) return self.pass();
+        self.has_jobs_ = may_have_jobs_or_exports();
+        self.look_for_fragile_disks();
+        self.set_fragile(self.is_fragile_ || self.has_jobs_);
+        self.handle_stop();
+        self.keep_renewing();
+      },
+      this, INT_MIN);
+}
+
+Result<> RunFence::take_for_opening_disks() {
+  is_of_a_boot_ = true;
+  installed = this;
+  call_before_opening([](const char* path) { installed->handle_open(path); });
+  call_after_opening_rbd([](const std::string& path) {
+    if (may_have_rbd_mark(path, installed->vm())) installed->take_or_exit(path.c_str());
+  });
+  return catching([this] { return take_to_open(); });
+}
+
+// A file without a mark can refuse nothing, and may be no image.
+void RunFence::handle_open(const char* path) {
+  if (::getxattr(path, fence::MarkFile::kAttribute, nullptr, 0) < 0 &&
+      (errno == ENODATA || errno == ENOTSUP || errno == ENOENT))
+    return;
+  take_or_exit(path);
+}
+
+void RunFence::take_or_exit(const char* path) {
+  if (Result<> taken = catching([&] { return take_to_open(path); }); !taken) {
+    say(taken.error().message);
+    ::_exit(kExitRefused);  // There is no VM yet.
+  }
+}
+
+void RunFence::handle_machine_built() {
+  call_before_opening(nullptr);
+  call_after_opening_rbd(nullptr);
+  streams_.install();
+  installed = this;
+  ask_before_writes(
+      [](ImageCommand command) {
+        return catching([=] { return installed->admit_write(command); });
+      },
+      [] {
+        MemoryPatience patience;
+        installed->reserve_if(/*is_writing=*/false);
+      });
+  shutdown_.notify = [](Notifier* notifier, void*) {
+    MemoryPatience patience;
+    static_cast<RunFence*>(notifier->context)->handle_shutdown();
+    return 0;
+  };
+  if (link_.check()) on_shutdown_(&shutdown_);
+  if (!is_of_a_boot_) return;
+  if (Result<> noted = catching([this] { return note_tables(); }); !noted) {
+    say(noted.error().message);
+    ::_exit(kExitRefused);  // There is no VM yet, and to close the disks would be to write them.
+  }
+  let_go();
+}
+
+// QEMU reads an image's tables as it opens it, and not again at the first `cont`.
+Result<> RunFence::note_tables() {
+  const Result<Files> disks = list_disks();
+  if (disks && !disks->have_tables) return {};
+  use_disks(disks);
+  return handle_opening();
+}
+
+// As it closes an image that it holds, QEMU stores bitmaps and frees clusters by its own tables.
+Result<> RunFence::check_tables() {
+  if (!link_.check() || runs_()) return {};
+  const Result<Files> disks = list_disks();
+  if (!disks || !disks->have_tables || block_layer::has_inactive()) return {};
+  use_disks(disks);
+  return check_may_close();
+}
+
+Result<> RunFence::admit_write(ImageCommand command) {
+  if (link_.check() && may_have_jobs_or_exports()) may_pivot_ = true;
+  if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
+  if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
+  if ((!has_tables_ && !command.reaches_raw_disks) || are_images_guarded()) return {};
+  reserve_if(/*is_writing=*/true);
+  // A boot that waits holds nobody up, so it has to win the VM before it writes, as at a `cont`.
+  if (is_of_a_boot_ && !has_run_ && command.is_meant_to_write && !gate_.is_saving()) {
+    PF_TRY(start());
+    handle_stop();
+    return {};
+  }
+  // Another's lock is no reason: the destination of a block migration gets such commands.
+  if (!check_may_close()) return check_not_stale();
+  // To a boot that waits with the old tables, this is as good as a run.
+  if ((has_run_ || was_resumed_) && has_tables_ && !gate_.is_saving()) {
+    if (check_origin()) std::ignore = start();
+    handle_stop();
+  }
+  return {};
+}
+
+// No boot may come while QEMU writes the disks, whether or not the guest does.
+void RunFence::reserve_if(bool is_writing) {
+  if (!link_.check() || runs_()) return;
+  has_jobs_ = may_have_jobs_or_exports();
+  if (!is_writing) look_for_fragile_disks();
+  set_fragile(is_fragile_ || has_jobs_ || is_writing);
+  update_reservations();
+  keep_renewing();
+}
+
+// Any write may have set an image's dirty flag. A move clears that as it lets go of the image.
+// A job reserves the disks anyway, and a drain would wake it ahead of its speed limit.
+void RunFence::look_for_fragile_disks() {
+  if (!has_tables_ || has_jobs_ || gate_.is_saving() || is_in_coroutine_()) return;
+  block_layer::drain();
+  if (const Result<Files> disks = list_disks()) is_fragile_ = disks->are_fragile;
+}
+
+void RunFence::handle_shutdown() {
+  if (const Result<> is_fresh = check_tables(); !is_fresh) {
+    say({"QEMU exits without closing its disks, since ", is_fresh.error().message});
+    ::_exit(EXIT_SUCCESS);
+  }
+}
+
+void RunFence::find_disks() {
+  Result<Files> disks;
+  {
+    BigLock lock(qemu_);
+    disks = list_disks();
+  }
+  use_disks(disks);
+  if (disks && teller_ != nullptr) tell_of_local_disk(*disks);
+}
+
+// This host may export such a file system, so the fence still counts on the marks there.
+void RunFence::tell_of_local_disk(const Files& files) {
+  const bool is_local = !files.written.empty() && fence::find_directory().empty() &&
+                        std::ranges::all_of(files.written, fence::is_on_local_file_system);
+  const std::string disk = is_local ? files.written.front() : "";
+  told_local_disk_.with([&](std::string& told) {
+    if (std::exchange(told, disk) != disk)
+      teller_->tell([&](vmm::Facts& facts) { facts.local_disk = disk; });
+  });
+}
+
+Result<> RunFence::prepare_pause() {
+  find_disks();
+  PF_TRY(check_origin());
+  return begin_pause();
+}
+
+Result<> RunFence::take_for_resume() {
+  Result<> taken = take();
+  has_refused_resume_ = !taken;
+  if (taken) was_resumed_ = true;
+  return taken;
+}
+
+// `cont` takes the disks, and may write to them, before pass() is reached.
+Result<> RunFence::admit_cont() {
+  if (has_refused_resume_) PF_TRY(check());
+  gate_.await("start");
+  follow_disks();
+  PF_TRY(check_origin());
+  return rehearse_start();
+}
+
+// A stream's name is the nanosecond at which the guest's clock has stopped, which it carries.
+Result<> RunFence::admit_stream(bool is_at_end) {
+  follow_disks();
+  std::ignore = check_origin();
+  PF_TRY(check_not_stale());
+  const int64_t name = is_at_end && link_.check() && !runs_() ? clock_() : 0;
+  if (name != 0) note_stream(std::as_bytes(std::span(&name, 1)));
+  return {};
+}
+
+// This comes before the copy is handed on, and before a start of its own outdates its stream.
+Result<> RunFence::check_origin() {
+  const int64_t name = is_of_a_boot_ || has_run_ || !link_.check() ? 0 : clock_();
+  return name != 0 ? follow_stream(std::as_bytes(std::span(&name, 1))) : Result<>();
+}
+
+// Nothing tells of an image that a mirror has brought, or left behind for others to use.
+void RunFence::follow_disks() {
+  if (is_taken()) return;  // By a move, which has just done this.
+  use_disks(list_disks());
+  handle_plug();
+  keep_renewing();
+}
+
+// QEMU can no longer be told no. This waits only for a debugger, or if admit_cont() has lost a
+// race.
+void RunFence::pass() {
+  if (gate_.puts_off_start()) return;  // The gate stops it again.
+  gate_.await("start");
+  has_run_ = true;
+  has_jobs_ = false;  // The lock stands for them.
+  follow_disks();
+  forget_stream();
+  for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
+    Result<> started = start();
+    if (started) return keep_renewing();
+    if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
+  }
+}
+
+// If no thread can be had, the next start tries again.
+void RunFence::keep_renewing() {
+  if (is_renewing_ || !(has_jobs_ || has_disks_ || holds_lock_on(Kind::kOwnFile))) return;
+  auto body = [this] {
+    for (;;) {
+      std::this_thread::sleep_for(kRenewalInterval);
+      renew_or_stop();
+    }
+  };
+  is_renewing_ = start_thread("pf-fence", body).has_value();
+}
+
+// A failover needs a mark on the image that a mirror has brought, even if the guest stands
+// still. A copy that is saved, or has yet to arrive, finds it at its `cont`.
+bool RunFence::may_have_pivoted() {
+  if (!may_pivot_) return false;
+  BigLock lock(qemu_);
+  if (may_have_jobs_or_exports()) return false;
+  may_pivot_ = false;
+  return runs_() || !(gate_.is_saving() || block_layer::has_inactive());
+}
+
+void RunFence::renew_or_stop() {
+  if (has_jobs_) {  // Nothing tells of their end.
+    BigLock lock(qemu_);
+    reserve_if(/*is_writing=*/false);
+  }
+  // One that has been unplugged must not stay open, nor stop the guest.
+  if (may_have_pivoted() || suspects_later_run() || holds_lock_on(Kind::kImage) ||
+      has_closed_rbd_image()) {
+    find_disks();
+    handle_plug();
+  }
+  Result<> is_fresh = renew();
+  if (!link_.check()) return;
+  if (!is_fresh) {
+    say({"the guest is stopped, since ", is_fresh.error().message});
+    prepare_to_stop_();
+    ask_to_stop_(kRunStatePaused);
+  } else if (has_jobs_) {  // Storage may drop a reservation too.
+    is_fresh = check_not_stale();
+  }
+  if (is_fresh) return;
+  BigLock lock(qemu_);
+  has_jobs_ = false;
+  if (!may_have_jobs_or_exports() || block_layer::has_inactive()) return;
+  pause_jobs_and_close_exports();
+  say({"block jobs are paused and exports closed, since ", is_fresh.error().message});
+}
+
+void RunFence::use_disks(const Result<Files>& files) {
+  if (!files) return say({"the fence keeps to the disks that it knows: ", files.error().message});
+  has_disks_ = !files->written.empty();
+  has_tables_ = files->have_tables;
+  is_fragile_ = files->are_fragile;
+  set_fragile(files->are_fragile || files->have_jobs);
+  set_disks(files->written, files->backing);
+}
+
+// No monitor can be asked while QEMU starts the VM.
+Result<RunFence::Files> RunFence::list_disks() {
+  return catching([&]() -> Result<Files> {
+    PF_TRY(link_.check());
+    void* answer = nullptr;
+    void* arguments = make_arguments_();
+    query_block_(arguments, &answer, nullptr);
+    free_arguments_(arguments);
+    if (answer == nullptr) return fail("QEMU cannot list its disks");
+    char** text = to_json_(answer);
+    const Json drives = Json::parse(*text, nullptr, false);
+    free_string_(text, 1);
+    free_list_(answer);
+    Files files{.have_jobs = may_have_jobs_or_exports()};
+    for (const Json& drive : drives) {
+      if (!is_disk_to_mark(drive)) continue;
+      const Json* image = &drive["inserted"].at("image");
+      auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
+      std::ranges::transform(names, names.begin(), path_for_fence);
+      files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
+      files.written.push_back(names.front());
+      files.backing.insert(files.backing.end(), names.begin() + 1, names.end());
+      files.have_tables |= has_tables(*image);
+      while (image->contains("backing-image")) {  // That is also what lies below a filter.
+        image = &image->at("backing-image");
+        files.have_tables |= has_tables(*image);
+      }
+    }
+    return files;
+  });
+}
+
+}  // namespace pageferry::qemu

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <atomic>
+
+#include "vmm/fence/fence.h"
+#include "vmm/qemu/launch/teller.h"
+#include "vmm/qemu/run_control/gate.h"
+#include "vmm/qemu/run_control/stream_check.h"
+
+namespace pageferry::qemu {
+
+inline constexpr int kExitRefused = 5;  // As docs/cli.md has it.
+
+// Puts the fence ahead of every start of the VM, whoever asks for it, and whether or not the VM is
+// attached. It lasts until QEMU exits.
+//
+// QEMU's own locks keep a second QEMU off the images, so the mark is set once QEMU has those. The
+// lock in the fence's directory is held only while the VM runs, since QEMU's own migration starts
+// the VM elsewhere while this process lives.
+class RunFence final : public fence::Fence {
+ public:
+  // Make it before main(), and before the gate is installed.
+  RunFence(Gate& gate, std::string name, uint64_t ticket);
+
+  // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
+  // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.
+  // QEMU exits before it opens an image whose mark refuses it. If it has read tables by then, any
+  // later run elsewhere makes this boot stale.
+  Result<> take_for_opening_disks();
+  bool is_of_a_boot() const { return is_of_a_boot_; }
+
+  // Call it before main(). From then on find_disks() tells whether all marks are on local storage.
+  void tell_through(Teller& teller) { teller_ = &teller; }
+  // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
+  void find_disks();
+  // Calls that, and then begin_pause().
+  Result<> prepare_pause();
+  // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
+  // there.
+  Result<> take_for_resume();
+
+ private:
+  // QEMU calls these with its big lock.
+  void handle_open(const char* path);
+  void take_or_exit(const char* path);
+  void handle_machine_built();
+  void handle_shutdown();
+  Result<> check_tables();
+  Result<> admit_write(ImageCommand command);
+  void reserve_if(bool is_writing);
+  void look_for_fragile_disks();
+  Result<> note_tables();
+  Result<> admit_cont();
+  Result<> admit_stream(bool is_at_end);
+  Result<> check_origin();
+  void pass();
+  void follow_disks();
+
+  struct Files {
+    std::vector<std::string> written, backing;
+    bool have_tables = false;
+    bool are_fragile = false;
+    bool have_jobs = false;  // Or exports.
+  };
+  Result<Files> list_disks();
+  void use_disks(const Result<Files>& files);
+  void tell_of_local_disk(const Files& files);
+  void keep_renewing();
+  bool may_have_pivoted();
+  void renew_or_stop();
+
+  Linker link_;
+  void (*query_block_)(void* arguments, void** answer,
+                       QemuError** error) = link_("qmp_marshal_query_block");
+  char** (*to_json_)(void* object) = link_("qobject_to_json");  // A GString begins with its text.
+  char* (*free_string_)(char** string, int with_text) = link_("g_string_free");
+  void* (*make_arguments_)() = link_("qdict_new");
+  void (*free_arguments_)(void* arguments) = link_("qdict_unref");
+  void (*free_list_)(void* list) = link_("qlist_unref");
+  int64_t (*clock_)() = link_("cpu_get_clock");
+  bool (*runs_)() = link_("runstate_is_running");
+  bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
+  void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
+  void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
+  void (*ask_to_stop_)(int state) = link_("qemu_system_vmstop_request");
+
+  Gate& gate_;
+  const Exports qemu_;
+  Notifier machine_built_{.context = this};
+  Notifier shutdown_{.context = this};
+  StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
+  Teller* teller_ = nullptr;
+  Synchronized<std::string> told_local_disk_;
+  bool is_of_a_boot_ = false;
+  bool is_renewing_ = false;  // Under QEMU's big lock.
+  std::atomic<bool> has_run_ = false;
+  std::atomic<bool> has_refused_resume_ = false;
+  std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
+  std::atomic<bool> may_pivot_ = false;    // A command has reached a block job.
+  // As last seen.
+  std::atomic<bool> has_disks_ = false, has_tables_ = false, is_fragile_ = false, has_jobs_ = false;
+};
+
+}  // namespace pageferry::qemu
