@@ -9,11 +9,12 @@ import pytest
 from checks import machine
 from database import why_no_kvm
 from qemu import versions
-from relay import Relay
-from released import programs, released  # noqa: F401 (fixtures)
 from rig import PROGRAMS, Rig
 
-pytest.register_assert_rewrite("support", "counting")
+pytest.register_assert_rewrite("support")
+
+from support.relay import Relay  # noqa: E402
+from support.released import programs, released  # noqa: E402, F401 (fixtures)
 
 # Tests share the machine and may run under a sanitizer, so nothing here depends on being quick.
 PATIENT_AGENT = {

@@ -24,4 +24,4 @@ Three things made a change fail for what its author had not touched:
 The first comparison found 15 figures that had moved in a commit which had not rewritten the table. We read only the end of that list, and wrote "about 0.1%" into the commit's message. A second reader found a blackout among them that had gone from 2.9 to 3.4 ms for one seed.
 
 **The first whole run** passed 6,315 verdicts in 1,699 s, with half of the sanitizers' objects to compile and other work beside it. Format and the scripts' lint had answered after 19 s, and the model after 439.
-The plain tests at a load of 150 to 270 failed 6 of 3,704. Three were staged on a boot that a new cure refuses, one was a bug of that day's, one the journal's index, and one was [a benchmark of the fleet](../../tests/test_fleet_bench.py) that took over its 300 s.
+The plain tests at a load of 150 to 270 failed 6 of 3,704. Three were staged on a boot that a new cure refuses, one was a bug of that day's, one the journal's index, and one was [a benchmark of the fleet](../../tests/fleet/test_fleet_bench.py) that took over its 300 s.

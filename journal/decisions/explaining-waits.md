@@ -29,7 +29,7 @@ Bulk comes last, and claims only what a frame of the page really waited for: bul
 Each `Wait` has a reason, which is that of the gate that opens last. A gap goes to what the lane that ends it was doing meanwhile. Time after its deadline is a late thread.
 
 ## Wrong guesses
-`tests/test_planted_delays.py` plants sixteen delays from outside the agents. All were named rightly at the first run, but three only barely, and repeating them showed a wrong answer.
+`tests/reporting/test_planted_delays.py` plants sixteen delays from outside the agents. All were named rightly at the first run, but three only barely, and repeating them showed a wrong answer.
 - **That the kernel says when a request arrived.** It says when the last of what was read did. An agent that was stopped for 2 s reads the request together with a later heartbeat,
   and half the time was blamed on the network. So stalls before the stamp count too. The observer wakes most regularly, and shows when the whole agent did not run.
 - **That a wait for a lock is the lock's fault.** An agent that is stopped while one thread waits for the lock showed 99% "lock". If sleeping threads were overdue for as long, it is now "core".

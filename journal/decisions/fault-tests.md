@@ -10,9 +10,9 @@ the agents that understands their frames.
 **Choice.** The relay. It holds back chosen frames while heartbeats pass, so the shipped code needs no hook for tests.
 
 ## How it works
-`tests/relay.py` holds both hosts' certificates and reads their frames. It holds back memory and device state, or the
+`tests/support/relay.py` holds both hosts' certificates and reads their frames. It holds back memory and device state, or the
 frame that announces a step of the handover. The stand-in guest can also wait inside its callbacks. Together that gives
-the ten points of `tests/staging.py`. The emulator's faults strike behind the relay. The scan of the paused VM is held
+the ten points of `tests/support/staging.py`. The emulator's faults strike behind the relay. The scan of the paused VM is held
 by a preloaded `ioctl`.
 
 Below, a *lane* is one TCP connection of a migration. *Urgent* lanes carry faults, and *bulk* lanes the rest.

@@ -48,4 +48,4 @@ The source's reservation of the VM came later, and adds writes in the background
 - A full pool was tried only on a fake.
 - The last release writes no mark there. A VM that it runs is not fenced, and one that comes from it is listed as unfenced until its next move.
 
-**Tests:** [test_fence_on_rbd.py](../../tests/test_fence_on_rbd.py) and [test_libvirt_on_rbd.py](../../tests/test_libvirt_on_rbd.py), on Ceph 16 with `profile rbd` rights, and [rbd_mark_test.cc](../../src/vmm/fence/rbd_mark_test.cc).
+**Tests:** [test_fence_on_rbd.py](../../tests/fence/test_fence_on_rbd.py) and [test_libvirt_on_rbd.py](../../tests/libvirt/test_libvirt_on_rbd.py), on Ceph 16 with `profile rbd` rights, and [rbd_mark_test.cc](../../src/vmm/fence/rbd_mark_test.cc).

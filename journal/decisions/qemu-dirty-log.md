@@ -73,7 +73,7 @@ The price is that a snapshot is refused during precopy, and so the blocker has t
 no one waiting for its answer; now the agent waits, for up to 2 s. Under libvirt the proxy can end a job without the agent, so it turns the log off
 itself, and lets no late order turn it on again. Without that, `virsh save` after an abort with a stopped agent was refused.
 
-Two more holes were found by reading. [Their tests](../../tests/test_qemu_log_races.py) came later, and each fails with its cure taken out:
+Two more holes were found by reading. [Their tests](../../tests/qemu/test_qemu_log_races.py) came later, and each fails with its cure taken out:
 - `loadvm` lets go of the big lock after its reset. A log that started just then would miss both the reset and the writes. So `start` ends with
   a monitor command, which QEMU answers only when `loadvm` has finished.
 - If the settings could not be put back, the backends stayed marked as not migratable, and the next move's log would have been empty. They are now unmarked first.

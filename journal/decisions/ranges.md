@@ -31,7 +31,7 @@ It compares all memory, so it is as long as the first. A mostly empty VM sends l
 That pass is no longer judged.
 
 ## How we know that it is right
-Ballast is zeros, so it would hide a wrong range. `tests/test_ranges.py` has real data, and the simulator checks that nothing is opened before it is sealed.
+Ballast is zeros, so it would hide a wrong range. `tests/transfer/test_ranges.py` has real data, and the simulator checks that nothing is opened before it is sealed.
 It finds these planted bugs: an exception that is left out, a page that is sealed by its first or its last chunks alone, a run that is opened too early, and opened memory that is freed.
 
 ## Before and after

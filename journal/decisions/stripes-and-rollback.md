@@ -59,7 +59,7 @@ A MayBoot with a made-up name could carry the question, and a mark on the socket
 - The mirror looked as if it ended with the arrival. It does not, and without the flag for untracked writes the cure would have been worse than the fault.
 
 ## Tests
-[test_release_stripes.py](../../tests/test_release_stripes.py) holds bulk back, and waits until two vCPUs have asked for pages of all sixteen queues. It rolls back while the VMM waits, in precopy and in postcopy, with and without a roll forward, on 4 KiB and 2 MiB pages.
-All twelve cases hung before. The file also has 1 GiB pages, lending, the move onward and the keeper. [test_release_qemu.py](../../tests/test_release_qemu.py) rolls back under a QEMU in postcopy, and [stripes_test.cc](../../src/vmm/library/stripes_test.cc) has the variants.
+[test_release_stripes.py](../../tests/service/test_release_stripes.py) holds bulk back, and waits until two vCPUs have asked for pages of all sixteen queues. It rolls back while the VMM waits, in precopy and in postcopy, with and without a roll forward, on 4 KiB and 2 MiB pages.
+All twelve cases hung before. The file also has 1 GiB pages, lending, the move onward and the keeper. [test_release_qemu.py](../../tests/service/test_release_qemu.py) rolls back under a QEMU in postcopy, and [stripes_test.cc](../../src/vmm/library/stripes_test.cc) has the variants.
 
 The first of these tests hung twice in some 1,500 runs. The search led to [a fault that the source left on a bulk lane](../bugs/transfer/fault-left-on-bulk-beside-idle-urgent-lanes.md), and found nothing wrong in the relay.

@@ -2,7 +2,7 @@
 
 **Problem.** Any host with a certificate from the fleet's CA could send a VM into a waiting VMM, or have one launched. A
 VMM could get its own VM sent to any such host. And a stolen certificate could not be revoked. These three holes were
-each shown by a test in `tests/test_trust.py` that failed first.
+each shown by a test in `tests/security/test_trust.py` that failed first.
 
 **Options.** Secrets, such as tickets and MACs, or checks that need none. For revocation, OpenSSL's own check or ours.
 

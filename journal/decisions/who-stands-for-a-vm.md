@@ -3,7 +3,7 @@
 **Problem.** The agent gave a VM to the first VMM that waited under its name and ticket, and the ticket was a hash of a UUID that
 anyone can read in `/proc`. An independent audit had a VMM of another user receive a domain's memory and then claim it, so that no host had
 the domain. The same held without libvirt, and at a source: a VMM could call itself `db1`, be drained, and so have the launcher
-start the real `db1`, with its disks, on the liar's memory. `tests/test_impostors.py` shows each, and all of it failed before.
+start the real `db1`, with its disks, on the liar's memory. `tests/security/test_impostors.py` shows each, and all of it failed before.
 
 **Options.** A secret for each VM or move, or the kernel's word on the process that connected.
 

@@ -108,6 +108,6 @@ These harm no user, so the known issues have one line for them all.
 | The simulator's costs are too low, and it lacks stalling hosts | Listed | It belongs to [held back work](../decisions/held-back-work.md) |
 | No random check troubled the fence, restarted a VMM or powered a guest off | Partly mended | [random checks missed the worst bugs](../bugs/tests/random-checks-missed-the-worst-bugs.md) |
 | No passing test asserts the promised latency | Listed | The promise is missed: [faults over 5 ms](../bugs/transfer/faults-over-5-ms.md) |
-| Expected failures could hide a change | Mended | Each accepts one assertion, in [known.py](../../tests/known.py) |
+| Expected failures could hide a change | Mended | Each accepts one assertion, in [known.py](../../tests/support/known.py) |
 | Judges excused too much, or blamed wrongly | Partly mended | [judges excused too much](../bugs/tests/judges-excused-too-much.md) |
 | Much was never tried, such as a Linux guest under KVM, a real link, NFS, AppArmor or a real Nova | Listed | Since tried: GlusterFS, in [glusterfs serves an old mark](../bugs/ownership/glusterfs-serves-an-old-mark.md) |

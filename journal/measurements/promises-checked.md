@@ -297,7 +297,7 @@ An `abandon` of a move that was stuck excuses no loss. A timeout must have passe
 
 **The 33 promises that only tests cover.** For each, one bug was planted in a copy of ab253c7, and its test run with and without it. That tries one clause of each, and not all.
 - 31 tests failed as they should. For P64 the socket's ACL hides a missing check of the caller from the test of real processes, and `UnixListener.AdmitsOnlyListedUsers` catches it. So that makes 32.
-- **P63 had no test** that a migration's key is drawn at random. [It has one now](../../tests/test_fingerprint_keys.py).
+- **P63 had no test** that a migration's key is drawn at random. [It has one now](../../tests/transfer/test_fingerprint_keys.py).
 - P5, P6 and P91 were held only to tests of their mechanisms. No test that passes asserts their figures, and none was measured. Of P92 only `pageferry check` was tried.
 
 ## The judges after 556572b

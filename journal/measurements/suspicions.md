@@ -29,4 +29,4 @@ The audit and the independent testers left suspicions that came from reading alo
 | A failed `mprotect` ends the agent, and a failed `madvise` a VMM that is lent pages | Only with injected errors. By reading, neither call splits a mapping or allocates, and no real cause is known. Not changed |
 | A pass after a cut may look short, and allow a pause that is too long | Not tried again. The tester's one case did not show it |
 
-Two older holes had been mended by reading, and now have tests. [Write tracking is not believed unasked](../bugs/fleet/write-tracking-believed-unasked.md), and tests/test_qemu_log_races.py has a `loadvm` that races the log's start, and backends that were left unmigratable.
+Two older holes had been mended by reading, and now have tests. [Write tracking is not believed unasked](../bugs/fleet/write-tracking-believed-unasked.md), and tests/qemu/test_qemu_log_races.py has a `loadvm` that races the log's start, and backends that were left unmigratable.

@@ -8,7 +8,7 @@ planted bug, and compared what the old and the new CI run. No person has reviewe
 ## Weaker
 | change | what was lost | repair |
 | --- | --- | --- |
-| New tests took the name of `test_unknown_endings.py` | Its three tests, of six cases, each the only system test of a fixed bug. No commit mentioned them | They are back unchanged in [test_endings_that_a_disk_lacks.py](../../tests/test_endings_that_a_disk_lacks.py), and pass |
+| New tests took the name of `test_unknown_endings.py` | Its three tests, of six cases, each the only system test of a fixed bug. No commit mentioned them | They are back unchanged in [test_endings_that_a_disk_lacks.py](../../tests/reporting/test_endings_that_a_disk_lacks.py), and pass |
 | The search for a planted bug went on until its own promise broke | The limit of one or three failed seeds, for every bug | All but two have their former limits again, and meet them |
 | The histories' judge excused any blackout that is marked "at least" | A destination could have said so too | Only a source may. Its figure then counts as none, which was always allowed. The histories were not run for this |
 

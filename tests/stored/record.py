@@ -21,8 +21,8 @@ from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from libvirt import Cloud, LoadedDomain, Move
 from rig import Rig, wait_until
-from staging import SMALL
-from test_adopt import OwnHost
+from support.libvirt.adopt import OwnHost
+from support.staging import SMALL
 
 CELL = "east"
 ATTRIBUTE = "user.pageferry.fence"

@@ -17,4 +17,4 @@ The planner now takes the word of a host whose certificate has that name, for a 
 
 **What stays.** A source whose host has gone down after QEMU's own migration, before any planner heard of its end, leaves nobody who knows, and "may have been lost" is then all that can be said. A mere restart of the agent [no longer forgets it](../libvirt/restart-forgot-qemus-own-migration.md).
 
-**Tests.** [test_false_alarms.py](../../../tests/test_false_alarms.py) and `Fate.OnlyAHostWhoseCertificateHasThatNameCanVouchForIt`.
+**Tests.** [test_false_alarms.py](../../../tests/fleet/test_false_alarms.py) and `Fate.OnlyAHostWhoseCertificateHasThatNameCanVouchForIt`.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** `drain` waits as `cordon` does. `pause` and `abort` wait until such orders are answered or void.
 
-**Test.** [test_orders_on_their_way.py](../../../tests/test_orders_on_their_way.py).
+**Test.** [test_orders_on_their_way.py](../../../tests/fleet/test_orders_on_their_way.py).

@@ -14,4 +14,4 @@ At first that answer was not kept, so if it was lost and the command tried again
 
 The tester then found that both passed over a VM that had arrived stopped, which is mended too.
 
-**Tests.** `Rollout.TellsOfAVmThatHasArrivedStoppedFromASourceThatHasDied`, `Rollout.DoesNotEndOverAVmThatHasGoneWithASourceThatIsCordoned`, `Fate.WhoeverCallsASourceDeadHearsOfWhatWasOnItsWay`, `Drain.TheNextPlannerRepeatsTheLossesThatAnAnswerHasTold`, and `test_whoever_calls_a_source_dead_hears_of_its_vm` in [test_outdated_fates.py](../../../tests/test_outdated_fates.py).
+**Tests.** `Rollout.TellsOfAVmThatHasArrivedStoppedFromASourceThatHasDied`, `Rollout.DoesNotEndOverAVmThatHasGoneWithASourceThatIsCordoned`, `Fate.WhoeverCallsASourceDeadHearsOfWhatWasOnItsWay`, `Drain.TheNextPlannerRepeatsTheLossesThatAnAnswerHasTold`, and `test_whoever_calls_a_source_dead_hears_of_its_vm` in [test_outdated_fates.py](../../../tests/reporting/test_outdated_fates.py).

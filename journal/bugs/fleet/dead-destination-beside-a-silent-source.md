@@ -12,4 +12,4 @@ Found by an independent tester of [an earlier fix](rollout-ran-on-over-a-crashed
 - A flag on the host's `Member`. `--forget` erases that, and the same bug would have stayed for it.
 - To keep the boot id with the word, so that it outlasts a reboot. A host that is back answers the source that it has no record of the move, which pauses the rollout already. And a move may begin after the reboot, so the old word would then be a false alarm.
 
-**Tests.** `test_a_rollout_pauses_for_a_move_by_hand_to_a_host_that_is_called_dead_unheard` in [test_fleet_answers.py](../../../tests/test_fleet_answers.py) was an expected failure. Two tests in [rollout_test.cc](../../../src/fleet/rollout_test.cc) add a change of planner, `--forget`, and a host that has reported since.
+**Tests.** `test_a_rollout_pauses_for_a_move_by_hand_to_a_host_that_is_called_dead_unheard` in [test_fleet_answers.py](../../../tests/fleet/test_fleet_answers.py) was an expected failure. Two tests in [rollout_test.cc](../../../src/fleet/rollout_test.cc) add a change of planner, `--forget`, and a host that has reported since.

@@ -10,4 +10,4 @@ Found by an independent tester of the operator's side.
 
 **Fix.** The agent tells of that change. A loss that the source has told of goes when the source says that this very move has completed.
 
-**Tests.** `Fate.ALossIsTakenBackOnceItsSourceSaysThatItWasTakenOver`, and `test_a_drain_calls_no_vm_lost_that_both_hosts_say_has_arrived` in [test_outdated_fates.py](../../../tests/test_outdated_fates.py).
+**Tests.** `Fate.ALossIsTakenBackOnceItsSourceSaysThatItWasTakenOver`, and `test_a_drain_calls_no_vm_lost_that_both_hosts_say_has_arrived` in [test_outdated_fates.py](../../../tests/reporting/test_outdated_fates.py).

@@ -12,4 +12,4 @@ Found by an independent tester.
 
 **What stays.** No agent hears of a `virsh migrate` of a domain that has another emulator.
 
-**Tests.** `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` and `test_a_drain_succeeds_once_virsh_has_had_qemu_move_its_domain` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` and `test_a_drain_succeeds_once_virsh_has_had_qemu_move_its_domain` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** The planner says whether the drain stands, and the command exits with 13 as soon as it does not. With a planner of 17adea34 it goes by the cordon.
 
-**Tests.** [test_ended_drains.py](../../../tests/test_ended_drains.py). Its first test also passes without the fix.
+**Tests.** [test_ended_drains.py](../../../tests/fleet/test_ended_drains.py). Its first test also passes without the fix.

@@ -8,4 +8,4 @@ Found by the check of the promises, with `./dev chaos --scarce --seed 995560312`
 
 **Fix.** It copies that descriptor first, and refuses the order if it cannot.
 
-**Test.** `test_a_move_whose_ledger_cannot_reach_the_vmm_is_refused` in [test_shortage.py](../../../tests/test_shortage.py). The seed hits that moment only by chance, and its first record was not kept, so the cause is from the finder's account and from reading.
+**Test.** `test_a_move_whose_ledger_cannot_reach_the_vmm_is_refused` in [test_shortage.py](../../../tests/service/test_shortage.py). The seed hits that moment only by chance, and its first record was not kept, so the cause is from the finder's account and from reading.

@@ -14,4 +14,4 @@ Another tester found two gaps. libvirtd lists a domain until it has noticed that
 
 That cure took a process that /proc does not show for one that had exited, so under `hidepid` it refused every order. Its second reader saw that. The kernel is now asked, as `Domains.AQemuThatProcDoesNotShowHasNotExited` checks. No real `hidepid` was tried.
 
-**Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/test_domain_fates.py), and two in [test_edges_of_a_move.py](../../../tests/test_edges_of_a_move.py).
+**Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py), and two in [test_edges_of_a_move.py](../../../tests/libvirt/test_edges_of_a_move.py).

@@ -11,7 +11,7 @@ Found by an independent tester, in [the cures for a fresh VM that passed for a l
 **Fix.** It now believes only [proof](../../../src/fleet/fate.h): the destination calls that very move completed, or one of the move's two VMMs runs the VM or has sent it on.
 Destinations retell their latest arrivals to a new planner for that. The move of a namesake says nothing about the claim, nor does one move's failure about the next.
 
-**Tests.** [test_booted_afresh_later.py](../../../tests/test_booted_afresh_later.py) and `Fate.*`.
+**Tests.** [test_booted_afresh_later.py](../../../tests/fleet/test_booted_afresh_later.py) and `Fate.*`.
 `Drain.TellsOfAVmWhoseEndingIsUnknownUntilItShowsUp` and `.BelievesOnlyTheSourceOfAVmThatWasOnItsWayToADeadHost` had a mere name take a loss back. They now give the proof.
 
 **Failed attempt.** At first a QEMU that is not attached was known by its process id at both ends. But libvirt also lists a domain whose postcopy has failed, and a tester of this fix had `drain` exit with 0 over one. That id now shows only that a move never took the domain from its source. Test: `Fate.NorDoesADomainThatLibvirtMerelyLists`.

@@ -19,5 +19,5 @@ Another tester broke that in four ways, since the destination can be unheard or 
 
 **The limit.** If no planner heard either host from precopy on, the move began before the drain or the rollout, and the destination is silent or has forgotten it, the source's record is that of an old disk in every bit. It does not count.
 
-**Tests.** `MoveByHand.*`, [test_unheard_losses.py](../../../tests/test_unheard_losses.py), `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
+**Tests.** `MoveByHand.*`, [test_unheard_losses.py](../../../tests/fleet/test_unheard_losses.py), `Fate.AnEarlierMoveCountsIfItsDestinationStillWaitsForASourceThatHasCrashed`, `Fate.ARolloutPausesForAVmThatAMoveByHandKeeps` and `Fate.AVmThatHasGoneWithASourceInServiceIsNamedToo`.
 One older test had a rollout go on though the destination had come back without the move. It now expects that only if the destination has it.

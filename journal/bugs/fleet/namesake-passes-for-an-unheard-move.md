@@ -14,4 +14,4 @@ The same mistake was in the source's word on a domain that is not attached, whic
 
 **What was weighed.** To ignore the destination's word would call every VM lost whose source dies unheard after a sound move. An id that the planner chooses would not reach a domain's move, which libvirt begins, nor a move by hand.
 
-**Tests.** [test_fleet_namesakes.py](../../../tests/test_fleet_namesakes.py), `MoveThatNoReportHasHad.*` and `Fate.ADomainThatHasLeftSinceItsSourceRebootedIsANamesake`.
+**Tests.** [test_fleet_namesakes.py](../../../tests/fleet/test_fleet_namesakes.py), `MoveThatNoReportHasHad.*` and `Fate.ADomainThatHasLeftSinceItsSourceRebootedIsANamesake`.

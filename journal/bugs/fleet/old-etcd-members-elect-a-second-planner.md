@@ -19,4 +19,4 @@ The same tester lost a confirmed drain when the old site returned. Whichever pla
 
 **What was weighed.** The cluster's id in the intent does not help, since the old cluster has an old intent with its own id. To leave office at any sight of a second cluster would stop a sound cell, and so would the sight of a second lease: the old members return with the one that they had.
 
-**Tests.** In [test_fleet_restores.py](../../../tests/test_fleet_restores.py), and `test_an_agent_that_can_start_no_thread_goes_on_reporting`. `test_a_cordon_holds_for_a_host_that_reaches_only_a_stale_planner` is expected to fail.
+**Tests.** In [test_fleet_restores.py](../../../tests/fleet/test_fleet_restores.py), and `test_an_agent_that_can_start_no_thread_goes_on_reporting`. `test_a_cordon_holds_for_a_host_that_reaches_only_a_stale_planner` is expected to fail.

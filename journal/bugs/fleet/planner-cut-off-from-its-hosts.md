@@ -12,4 +12,4 @@ Found by an independent tester.
 
 At first the witnesses alone decided. Another tester had three of them reach only the standby, and five other hosts only the first planner. Those five then took no VMs. So half of all hosts have to call too.
 
-**Test.** `Seekers.*`, and two in [test_fleet_cells.py](../../../tests/test_fleet_cells.py).
+**Test.** `Seekers.*`, and two in [test_fleet_cells.py](../../../tests/fleet/test_fleet_cells.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** An order shows the phase that QEMU tells. A domain that is not attached has got in once its destination lists it.
 
-**Tests.** `test_a_cordon_closes_a_host_to_which_qemu_is_moving_a_domain` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_cordon_closes_a_host_to_which_qemu_is_moving_a_domain` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

@@ -14,4 +14,4 @@ Found by reading. Shown with a plain QEMU, and with a script that only opens `/d
 
 **What it cannot see.** Processes behind `hidepid` or outside the agent's container, an unknown VMM that uses no KVM, has yet to run a vCPU or runs under `nx_huge_pages=never`, and a VM that starts after the grant.
 
-**Tests.** [test_foreign_vms.py](../../../tests/test_foreign_vms.py) and `Foreigners.*`.
+**Tests.** [test_foreign_vms.py](../../../tests/fleet/test_foreign_vms.py) and `Foreigners.*`.

@@ -12,4 +12,4 @@ Found by reading.
 
 Such moves [no longer hold up other hosts' drains](drain-waits-for-a-link-that-never-frees.md).
 
-**Tests.** `test_a_destroyed_host_is_waited_for_until_an_operator_gives_the_vm_up` and [test_last_word.py](../../../tests/test_last_word.py) demand the wait, which is a promise.
+**Tests.** `test_a_destroyed_host_is_waited_for_until_an_operator_gives_the_vm_up` and [test_last_word.py](../../../tests/handover/test_last_word.py) demand the wait, which is a promise.

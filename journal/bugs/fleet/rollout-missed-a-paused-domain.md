@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** Lists and reports go by [the one rule for a domain's fate](../../decisions/domain-fate.md) too. A planner judges an ending once, so the agent holds it back until libvirt has resumed the domain or has had its 3 s. A drain keeps the domain as a possible loss until that same QEMU says that it runs. A planner of 17adea34 only pauses the rollout.
 
-**Tests.** `test_the_fleet_hears_of_a_domain_that_virsh_has_left_paused` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_the_fleet_hears_of_a_domain_that_virsh_has_left_paused` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

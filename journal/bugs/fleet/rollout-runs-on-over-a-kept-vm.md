@@ -10,4 +10,4 @@ Found by an independent tester of the operator's side.
 
 **Fix.** A move off a host that is out pauses the rollout once when it begins to wait for `retry or abandon`.
 
-**Tests.** `Rollout.PausesOnceForAVmThatIsKeptForARetry`, and `test_a_rollout_pauses_for_a_vm_that_is_kept_for_a_retry` in [test_outdated_fates.py](../../../tests/test_outdated_fates.py).
+**Tests.** `Rollout.PausesOnceForAVmThatIsKeptForARetry`, and `test_a_rollout_pauses_for_a_vm_that_is_kept_for_a_retry` in [test_outdated_fates.py](../../../tests/reporting/test_outdated_fates.py).

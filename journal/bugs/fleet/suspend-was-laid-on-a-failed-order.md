@@ -10,4 +10,4 @@
 
 **Failed attempt.** A draft passed over orders that nobody had carried. It still blamed the move for a suspend just before or after a try that failed.
 
-**Test.** `test_a_suspend_is_not_laid_on_an_order_that_fails` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Test.** `test_a_suspend_is_not_laid_on_an_order_that_fails` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

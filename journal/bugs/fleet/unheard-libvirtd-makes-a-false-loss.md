@@ -22,4 +22,4 @@ Two more cases were mended later. A domain that arrives paused counts too, under
 
 **What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused and its libvirtd restarts, or if the address is neither in the destination's certificate nor the one that it calls from. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
 
-**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` is expected to fail.
+**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` is expected to fail.

@@ -8,4 +8,4 @@ Found by an independent tester of the operator's tools. A rollout had ended with
 
 **Fix.** The planner says whether a host is cordoned, and the watch goes by that.
 
-**Test.** `test_a_watch_fails_for_a_host_that_was_left_out_though_it_has_asked_to_reboot` in [test_fleet_answers.py](../../../tests/test_fleet_answers.py).
+**Test.** `test_a_watch_fails_for_a_host_that_was_left_out_though_it_has_asked_to_reboot` in [test_fleet_answers.py](../../../tests/fleet/test_fleet_answers.py).

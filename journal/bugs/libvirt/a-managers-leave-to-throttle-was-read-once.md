@@ -8,4 +8,4 @@ Found by an independent tester of the core. A guest was still slowed after its m
 
 **Fix.** It is now, and the ledger follows it.
 
-**Test.** `test_a_guest_is_slowed_only_while_its_manager_allows_that` in [test_manager.py](../../../tests/test_manager.py).
+**Test.** `test_a_guest_is_slowed_only_while_its_manager_allows_that` in [test_manager.py](../../../tests/handover/test_manager.py).

@@ -16,4 +16,4 @@ QEMU's "completed" proves little, since libvirt may still run the domain at the 
 
 **What stays.** No QEMU hears of a `virsh migrate` that libvirt itself refuses, as for a destination out of reach. One with another emulator tells nothing. And if QEMU's own migration succeeds while the source's agent is down, the record ends with that QEMU. `EARLIER` covers the last two.
 
-**Tests.** [test_libvirt_attempts.py](../../../tests/test_libvirt_attempts.py), and `Logging` in [logbook_test.cc](../../../src/vmm/libvirt/logbook_test.cc).
+**Tests.** [test_libvirt_attempts.py](../../../tests/libvirt/test_libvirt_attempts.py), and `Logging` in [logbook_test.cc](../../../src/vmm/libvirt/logbook_test.cc).

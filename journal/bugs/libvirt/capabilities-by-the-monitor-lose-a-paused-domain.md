@@ -24,4 +24,4 @@ While libvirt may be about to end the source, the capabilities are put off, like
 
 The token was first read from what exceeded whole MiB. So there was none once somebody had set 10^9 by the monitor, and a test then lost the domain. The proxy now remembers the very figures that it has shown. The token is no secret from root, who can read libvirtd's files, or ask just before the move.
 
-**Tests.** `tests/test_libvirt_monitor.py`, `Leaving.AnotherCallersCapabilitiesDoNotEndLibvirtsJob` and the one after it.
+**Tests.** `tests/libvirt/test_libvirt_monitor.py`, `Leaving.AnotherCallersCapabilitiesDoNotEndLibvirtsJob` and the one after it.

@@ -10,4 +10,4 @@ Found by reading. The README says that no guest is slowed on purpose, but `move-
 
 **A trap.** `--postcopy` for every domain would fail all that need QEMU's own migration, which on QEMU 7.2 then wants a sysctl. So the script passes it only for a domain that is attached. The others are no longer slowed either, and one that outruns the link stays in precopy until its guest calms down. The script says how to choose otherwise.
 
-**Tests.** [test_libvirt_postcopy_orders.py](../../../tests/test_libvirt_postcopy_orders.py).
+**Tests.** [test_libvirt_postcopy_orders.py](../../../tests/libvirt/test_libvirt_postcopy_orders.py).

@@ -12,4 +12,4 @@ Found in an operator's trial. With a domain that had an emulated NVMe controller
 
 **What stays.** A domain with another emulator cannot be asked, since libvirt's read-only socket passes nothing to a monitor. Nor are libvirt's own objections known, such as a host device.
 
-**Tests.** `test_a_dry_run_promises_no_domain_that_qemu_cannot_migrate` in [test_libvirt_attempts.py](../../../tests/test_libvirt_attempts.py).
+**Tests.** `test_a_dry_run_promises_no_domain_that_qemu_cannot_migrate` in [test_libvirt_attempts.py](../../../tests/libvirt/test_libvirt_attempts.py).

@@ -10,4 +10,4 @@ Found by an independent tester. A source kept a domain whose QEMUs had both died
 
 **What was not done.** The first plan was to refuse every order after a failed look. But a `take-back` looks at the move's own QEMU, so on such a host none would ever be accepted.
 
-**Test.** `test_a_domain_that_the_agent_cannot_look_at_does_not_pass_for_another` in [test_libvirt_namesakes.py](../../../tests/test_libvirt_namesakes.py).
+**Test.** `test_a_domain_that_the_agent_cannot_look_at_does_not_pass_for_another` in [test_libvirt_namesakes.py](../../../tests/libvirt/test_libvirt_namesakes.py).

@@ -16,4 +16,4 @@ While its `virsh` runs, it keeps asking, and kills that once the order is no lon
 **An attempt at the rest.** We gave `virsh` a lease by `alarm()`, which ends even a frozen process before its next instruction. With one second the order still got through in 3 of 3 runs, since one move can end and the next begin in 0.7 s.
 A lease that is surely shorter would keep any order from a busy host. The unit's own timeout bounds it to 10 s.
 
-**Test.** `test_a_late_order_does_not_reach_the_domains_next_move` and `test_a_virsh_that_is_held_up_ends_with_its_move`. [test_libvirt_late_orders.py](../../../tests/test_libvirt_late_orders.py) freezes the whole order, and is expected to fail.
+**Test.** `test_a_late_order_does_not_reach_the_domains_next_move` and `test_a_virsh_that_is_held_up_ends_with_its_move`. [test_libvirt_late_orders.py](../../../tests/libvirt/test_libvirt_late_orders.py) freezes the whole order, and is expected to fail.

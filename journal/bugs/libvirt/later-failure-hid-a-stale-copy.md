@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** Every move of that QEMU counts, until the guest has run again. `status` says `STILL PAUSED`.
 
-**Tests.** `test_a_later_failure_does_not_hide_that_a_paused_copy_may_be_stale` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_later_failure_does_not_hide_that_a_paused_copy_may_be_stale` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

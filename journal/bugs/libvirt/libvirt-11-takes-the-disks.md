@@ -10,4 +10,4 @@ Found by an independent tester of the connectors.
 
 **Fix.** From the save until a host has the domain, the proxy answers that command itself. Whichever host gets the domain takes the disks anyway.
 
-**Test.** tests/test_libvirt_11.py, and `Leaving.TheDisksAreNotTakenWhileTheOfferStands`.
+**Test.** tests/libvirt/test_libvirt_11.py, and `Leaving.TheDisksAreNotTakenWhileTheOfferStands`.

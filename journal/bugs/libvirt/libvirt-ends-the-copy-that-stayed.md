@@ -14,4 +14,4 @@ The model has this already: a source's VMM that dies before its resume.
 
 **Not chosen.** The first idea was to have the adapter fail the `resume`. The agent gives up on one that fails for 30 s, and a libvirtd can be away for longer.
 
-**Tests.** `test_a_paused_domain_outlives_a_destination_that_dies_before_the_handover` in [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py), with libvirt 9 and 11, and `Leaving.AlsoIfTheDestinationHasFailedSince`.
+**Tests.** `test_a_paused_domain_outlives_a_destination_that_dies_before_the_handover` in [test_libvirt_last_steps.py](../../../tests/libvirt/test_libvirt_last_steps.py), with libvirt 9 and 11, and `Leaving.AlsoIfTheDestinationHasFailedSince`.

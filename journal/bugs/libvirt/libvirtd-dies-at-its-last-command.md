@@ -13,4 +13,4 @@ That libvirtd behaves so was seen with 9.0 and 11.3, and not read in its source.
 
 **Wrong guess.** The first idea was to read libvirt's status file. Only root may.
 
-**Test.** `test_a_paused_domain_outlives_a_libvirtd_that_dies_at_its_last_command` in [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py), with libvirt 9 and 11.
+**Test.** `test_a_paused_domain_outlives_a_libvirtd_that_dies_at_its_last_command` in [test_libvirt_last_steps.py](../../../tests/libvirt/test_libvirt_last_steps.py), with libvirt 9 and 11.

@@ -20,5 +20,5 @@ The restore now ends at once, and the domain arrives in what libvirt takes for a
 
 **Not chosen.** A second attempt without the ticket could give the VM to another tenant's VMM of that name. A real saved image would put the guest's memory on a disk.
 
-**Tests.** `test_a_vm_that_has_lost_its_manager_gets_another_attempt`, and [test_libvirt_second_attempt.py](../../../tests/test_libvirt_second_attempt.py) with libvirt 9 and 11. The simulator's `managers` no longer excuse this loss, and find the planted `no_second_attempt_under_a_manager`.
+**Tests.** `test_a_vm_that_has_lost_its_manager_gets_another_attempt`, and [test_libvirt_second_attempt.py](../../../tests/libvirt/test_libvirt_second_attempt.py) with libvirt 9 and 11. The simulator's `managers` no longer excuse this loss, and find the planted `no_second_attempt_under_a_manager`.
 The model has `MANAGED_AGAIN`, and finds `BUG_MANAGED_NOTE_OUTLIVES_ATTEMPT`. With all of its mishaps, that search was stopped at 62 million states, so it does without old disks and the destination's cancel.

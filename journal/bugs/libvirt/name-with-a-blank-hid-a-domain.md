@@ -10,4 +10,4 @@ Found by an independent tester of bad input.
 
 **Fix.** It compares the whole line.
 
-**Test.** `test_and_one_whose_name_another_has_with_a_blank_after_it` in [test_libvirt_postcopy_orders.py](../../../tests/test_libvirt_postcopy_orders.py).
+**Test.** `test_and_one_whose_name_another_has_with_a_blank_after_it` in [test_libvirt_postcopy_orders.py](../../../tests/libvirt/test_libvirt_postcopy_orders.py).

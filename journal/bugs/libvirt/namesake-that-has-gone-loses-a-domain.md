@@ -14,4 +14,4 @@ Found by an independent tester, in the cure that has a source remember [a fresh 
 
 **Another,** known by reading and then shown: a namesake that came or went by pageferry barred `retry`, since the history knew only names. Each record now has the ticket that its VMM presented, and a move with another ticket shows no copy stale. One of the last release has none, and still counts. So does any under another manager, which may draw a new ticket at each boot. Test: `test_also_if_that_one_moves_by_pageferry`.
 
-**Tests.** [test_libvirt_namesakes.py](../../../tests/test_libvirt_namesakes.py), which are the tester's. Their cases `has gone` failed before.
+**Tests.** [test_libvirt_namesakes.py](../../../tests/libvirt/test_libvirt_namesakes.py), which are the tester's. Their cases `has gone` failed before.

@@ -8,4 +8,4 @@ Found by a run of the whole suite. `test_nor_if_its_agent_was_away_at_that_start
 
 **Fix.** It looks before it writes, too.
 
-**Test.** That one, in [test_libvirt_handover.py](../../../tests/test_libvirt_handover.py). It meets the race only by chance, and the failure was not reproduced.
+**Test.** That one, in [test_libvirt_handover.py](../../../tests/libvirt/test_libvirt_handover.py). It meets the race only by chance, and the failure was not reproduced.

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** Both hosts refuse the order. An open move of the agent's own also comes before an order that has ended.
 
-**Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_neither_host_takes_an_order_for_a_domain_that_is_moving` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

@@ -10,4 +10,4 @@ Found by an independent tester of the libvirt connector.
 
 **Fix.** It asks libvirt for the domain's state, and leaves the flag out for one that is paused.
 
-**Test.** `test_and_one_that_is_paused` in [test_libvirt_postcopy_orders.py](../../../tests/test_libvirt_postcopy_orders.py).
+**Test.** `test_and_one_that_is_paused` in [test_libvirt_postcopy_orders.py](../../../tests/libvirt/test_libvirt_postcopy_orders.py).

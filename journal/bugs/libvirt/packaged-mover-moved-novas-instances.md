@@ -10,4 +10,4 @@ Found by reading, in the work that was [held back](../../decisions/held-back-wor
 
 **Fix.** The script refuses a domain with Nova's metadata. The first form piped `virsh dumpxml` into `grep`, which took a failed `virsh` for "not Nova's". It now fails then.
 
-**Test.** `test_but_no_instance_behind_novas_back` in [test_libvirt_postcopy_orders.py](../../../tests/test_libvirt_postcopy_orders.py).
+**Test.** `test_but_no_instance_behind_novas_back` in [test_libvirt_postcopy_orders.py](../../../tests/libvirt/test_libvirt_postcopy_orders.py).

@@ -18,4 +18,4 @@ But `status` said that it ran on at the source, and `list --vms` called every VM
 
 **What stays.** A QEMU that was started under 7d03e6b5 tells nothing, so libvirtd is asked as before. A VMM that is not QEMU is called `running` while it is at rest. The blackout's figure ends at the adapter's `resume`.
 
-**Tests.** [test_run_state.py](../../../tests/test_run_state.py), and the last four of [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py), two of which were expected to fail.
+**Tests.** [test_run_state.py](../../../tests/qemu/test_run_state.py), and the last four of [test_libvirt_last_steps.py](../../../tests/libvirt/test_libvirt_last_steps.py), two of which were expected to fail.

@@ -10,4 +10,4 @@ Found by an independent tester of the connectors. The source's QEMU died between
 
 **Wrong guess.** [An earlier fix](unclaimed-move-said-to-finish-by-itself.md) took this wait for right, and only mended its words.
 
-**Tests.** `test_so_does_one_that_is_to_stay_paused` and [test_unclaimed_vm.py](../../../tests/test_unclaimed_vm.py). The simulator's managers now leave some VMs paused, and its seed 148 found this too.
+**Tests.** `test_so_does_one_that_is_to_stay_paused` and [test_unclaimed_vm.py](../../../tests/handover/test_unclaimed_vm.py). The simulator's managers now leave some VMs paused, and its seed 148 found this too.

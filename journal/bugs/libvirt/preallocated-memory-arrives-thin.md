@@ -22,4 +22,4 @@ And a VM that is mostly zeros took all its memory for a while, which broke `test
 - The VMM could allocate everything, and the holes be punched later. A thin VM would need room for all of its size, and a late punch races with the guest.
 - The agent could allocate by `UFFDIO_ZEROPAGE` in a second mapping in the VMM, which charges the VMM. That doubles the VMM's page tables and resident size during the move, and adds a call for each run of pages that arrives.
 
-**Tests.** `tests/test_preallocated_memory.py`, `test_preallocated_memory_arrives_allocated` and the one after it. `test_the_room_that_a_move_was_promised_is_kept_for_it` is expected to fail. None looks at a cgroup's charge.
+**Tests.** `tests/transfer/test_preallocated_memory.py`, `test_preallocated_memory_arrives_allocated` and the one after it. `test_the_room_that_a_move_was_promised_is_kept_for_it` is expected to fail. None looks at a cgroup's charge.

@@ -15,6 +15,6 @@ it has heard from the source, which heeds the claim for a second from then, on i
 **What is left.** A destination that is lost within that second can still be handed the VM: no protocol makes that time zero. A source of version 6 keeps every claim,
 and of such a destination's claim we know only how long it has lain in our own socket.
 
-**Test.** Those under "Claims" in `tests/test_libvirt_handover.py`; `Managed.AClaimThatTheNetworkHasDelayedCountsForNothing` and the two after it; `BUG_MANAGED_CLAIM_NEVER_LAPSES` in the model.
+**Test.** Those under "Claims" in `tests/libvirt/test_libvirt_handover.py`; `Managed.AClaimThatTheNetworkHasDelayedCountsForNothing` and the two after it; `BUG_MANAGED_CLAIM_NEVER_LAPSES` in the model.
 
 **Wrong guess.** [The design](../../decisions/libvirt-handover.md) said that the source is in doubt for one trip. It was for as long as any stall.

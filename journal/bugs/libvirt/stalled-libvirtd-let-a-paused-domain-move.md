@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** By [the one rule for a domain's fate](../../decisions/domain-fate.md), no refusal lapses because something could not be asked.
 
-**Tests.** `DomainFate.NoRefusalLapsesBecauseSomethingCouldNotBeAsked`, and `test_the_fleet_hears_of_a_domain_that_virsh_has_left_paused` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `DomainFate.NoRefusalLapsesBecauseSomethingCouldNotBeAsked`, and `test_the_fleet_hears_of_a_domain_that_virsh_has_left_paused` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

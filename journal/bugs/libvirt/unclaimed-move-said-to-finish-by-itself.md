@@ -11,4 +11,4 @@ But `abandon` there is refused with "the migration will finish by itself", and a
 
 **Since then** [such a move does finish by itself](paused-domain-waited-for-a-claim.md), and the source says so again.
 
-**Test.** [test_unclaimed_vm.py](../../../tests/test_unclaimed_vm.py).
+**Test.** [test_unclaimed_vm.py](../../../tests/handover/test_unclaimed_vm.py).

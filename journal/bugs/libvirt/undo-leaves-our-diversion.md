@@ -8,4 +8,4 @@
 
 **Fix.** A file with the checksum of the installed package's QEMU is no wrapper. Any other may be one, so it stays, and `--undo` says so, with the way out.
 
-**Tests.** `test_a_qemu_that_was_put_back_by_hand_is_upgraded_again`, and the next in `tests/test_adopt.py`.
+**Tests.** `test_a_qemu_that_was_put_back_by_hand_is_upgraded_again`, and the next in `tests/libvirt/test_adopt.py`.

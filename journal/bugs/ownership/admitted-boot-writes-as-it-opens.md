@@ -11,4 +11,4 @@ Other VMs may still be booted beside a stopped copy, as failover software did un
 
 **Limits.** A destination does not know the bitmaps until it takes the disks, so only a living source guards those. A bitmap that was added outside a `transaction` counts from the next `cont` or move.
 
-**Tests.** `test_no_boot_opens_them_beside_a_stopped_guest` and `test_nor_in_a_blackout` in [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**Tests.** `test_no_boot_opens_them_beside_a_stopped_guest` and `test_nor_in_a_blackout` in [test_fence_exits.py](../../../tests/fence/test_fence_exits.py).

@@ -15,4 +15,4 @@ Inode numbers were weighed, but the mark has no room for those of a chain, and s
 
 **What is left.** It still goes by the count if that base is on a network file system, whose clock is not this host's, or has been touched or relabelled since. Remove the mark of that base.
 
-**Tests.** `test_a_backup_that_was_tried_out_can_be_plugged_in` and the one before it in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_a_backup_that_was_tried_out_can_be_plugged_in` and the one before it in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

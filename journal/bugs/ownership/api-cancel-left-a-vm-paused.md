@@ -8,4 +8,4 @@ Found by an independent tester of the core. A move was cancelled in the pause, a
 
 **Fix.** It ends with `DEADLINE_EXCEEDED`, as the API promises, and says that the VM is still paused. Another `Cancel` tries the resume again.
 
-**Test.** `test_nor_is_one_through_the_api_whose_vm_is_left_paused` in [test_last_word.py](../../../tests/test_last_word.py).
+**Test.** `test_nor_is_one_through_the_api_whose_vm_is_left_paused` in [test_last_word.py](../../../tests/handover/test_last_word.py).

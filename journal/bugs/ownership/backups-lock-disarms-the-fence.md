@@ -9,4 +9,4 @@ Found by an independent tester. A QEMU with `locking=off` started while `qemu-io
 **Fix.** The byte for "I write" has to be locked as well, and an image that was once found unguarded stays so. Only another writer, with locks and at this QEMU's first start, can still be mistaken.
 `/proc/self/fdinfo` would say whose a lock is. But that means reading every descriptor's entry in the blackout.
 
-**Tests.** `test_a_backups_locks_do_not_pass_for_qemus_own` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_a_backups_locks_do_not_pass_for_qemus_own` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

@@ -8,4 +8,4 @@ Found by two independent testers. A supervisor kept restarting a source's VMM th
 
 **Fix.** [One guard](../../decisions/one-boot-guard.md) looks for the move's notice first, and for where the VM went afterwards.
 
-**Test.** `test_no_boot_slips_in_as_the_move_ends` in [test_boot_guard.py](../../../tests/test_boot_guard.py). Eight callers keep the agent busy over the ends of three moves.
+**Test.** `test_no_boot_slips_in_as_the_move_ends` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py). Eight callers keep the agent busy over the ends of three moves.

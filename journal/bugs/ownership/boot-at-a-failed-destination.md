@@ -8,4 +8,4 @@ It was [known by reading](refusal-resumes-a-stale-copy.md), and a test then show
 
 **Fix.** The agent counts a destination's notice until the source has had the last word, as the library does without an agent.
 
-**Test.** `test_no_boot_at_a_destination_whose_source_may_yet_resume_the_vm` in [test_boot_guard.py](../../../tests/test_boot_guard.py). The tests of what follows such a boot now remove the notice first.
+**Test.** `test_no_boot_at_a_destination_whose_source_may_yet_resume_the_vm` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py). The tests of what follows such a boot now remove the notice first.

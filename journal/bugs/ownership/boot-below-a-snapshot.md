@@ -13,4 +13,4 @@ A boot by 17adea34 adds no entry, but makes those stale that are there. That cou
 
 **What is left.** A boot by 17adea34 on a base that has no fresh entry of the VM, as after a snapshot by `qemu-img`. No fix is possible by reading the base: after such a boot we found its bytes, times and attributes all as they were. If its guest writes, it is [a writer that leaves no mark](writer-leaves-no-mark.md). Giving the base an entry would write to an image that thousands of VMs may share, and that QEMU's user may only read.
 
-**Tests.** `test_no_copy_runs_after_a_boot_on_the_image_below_a_snapshot` in [test_qemu_fence.py](../../../tests/test_qemu_fence.py), and `test_a_boot_below_a_snapshot_counts_for_a_qemu_that_starts_later` and `test_a_boot_below_it_counts_with_the_released_adapter` in [test_fence_changes.py](../../../tests/test_fence_changes.py). `test_a_boot_below_a_snapshot_counts_with_the_released_adapter` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**Tests.** `test_no_copy_runs_after_a_boot_on_the_image_below_a_snapshot` in [test_qemu_fence.py](../../../tests/qemu/test_qemu_fence.py), and `test_a_boot_below_a_snapshot_counts_for_a_qemu_that_starts_later` and `test_a_boot_below_it_counts_with_the_released_adapter` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py). `test_a_boot_below_a_snapshot_counts_with_the_released_adapter` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py) is expected to fail.

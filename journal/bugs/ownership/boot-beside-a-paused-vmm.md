@@ -11,4 +11,4 @@ A second lock, held by the VMM alone, would also have worked across pid namespac
 
 A boot by the released library, or from another pid namespace, is not refused. [The fence](../../decisions/fence.md) stops the paused copy in the second case.
 
-**Test.** `test_a_boot_beside_a_paused_vmm_is_refused_without_an_agent` in [test_qemu_early_boots.py](../../../tests/test_qemu_early_boots.py).
+**Test.** `test_a_boot_beside_a_paused_vmm_is_refused_without_an_agent` in [test_qemu_early_boots.py](../../../tests/qemu/test_qemu_early_boots.py).

@@ -8,4 +8,4 @@ Found by two independent testers. The moving VMM was stalled while its agent res
 
 **Fix.** Both ask [one guard](../../decisions/one-boot-guard.md).
 
-**Test.** `test_no_boot_beside_a_moving_vmm_that_has_yet_to_attach_again` in [test_boot_guard.py](../../../tests/test_boot_guard.py).
+**Test.** `test_no_boot_beside_a_moving_vmm_that_has_yet_to_attach_again` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py).

@@ -10,4 +10,4 @@ Found by an independent tester, who killed the keeper of a dead VMM twice. A kee
 
 That left domains, whose emulator asks no agent. So the agent now holds the VMM's presence lock itself, for as long as it has keepers.
 
-**Tests.** `test_no_boot_between_two_keepers` in [test_boot_guard.py](../../../tests/test_boot_guard.py), and `test_nor_does_libvirt_start_such_a_domain`.
+**Tests.** `test_no_boot_between_two_keepers` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py), and `test_nor_does_libvirt_start_such_a_domain`.

@@ -12,4 +12,4 @@ Found by an independent tester, in two forms. Beside a VMM that locks its whole 
 
 **The second fix.** The first read `/proc/self/fdinfo`, which shows no locks on FUSE, and on GlusterFS the second QEMU still ran. But a lock is never in the way of its holder. So the boot asks the storage through each of its own descriptors of that file.
 
-**Tests.** `test_a_vmm_may_lock_its_whole_image_as_it_resumes` and `test_so_may_a_process_that_serves_the_disk` in [test_fence_locks.py](../../../tests/test_fence_locks.py), and `test_a_boot_that_locks_nothing_heeds_the_locks_of_another_qemu` in [test_fence_changes.py](../../../tests/test_fence_changes.py). The last of [test_fence_on_gluster.py](../../../tests/test_fence_on_gluster.py) has both forms.
+**Tests.** `test_a_vmm_may_lock_its_whole_image_as_it_resumes` and `test_so_may_a_process_that_serves_the_disk` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py), and `test_a_boot_that_locks_nothing_heeds_the_locks_of_another_qemu` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py). The last of [test_fence_on_gluster.py](../../../tests/fence/test_fence_on_gluster.py) has both forms.

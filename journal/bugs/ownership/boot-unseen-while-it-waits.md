@@ -14,4 +14,4 @@ And nothing held back a monitor's `cont` until QEMU had attached, so a guest cou
 
 **A debugger** could still start the guest while the adapter looked at the machine, and it then ran until the agent's verdict. Such a start cannot be refused or held. So the adapter has QEMU stop again before it lets go of its big lock, which no vCPU has had by then, and starts the guest once it is admitted. It asks for the stop of a snapshot, of which QEMU tells no debugger. The fence marks no run for it either: at first it did, and a refused twin made a stopped guest stale. To end QEMU instead would have hit scripts that attach a debugger at once.
 
-**Tests.** [test_qemu_early_boots.py](../../../tests/test_qemu_early_boots.py).
+**Tests.** [test_qemu_early_boots.py](../../../tests/qemu/test_qemu_early_boots.py).

@@ -14,4 +14,4 @@ The check of the promises found the same in a refusal: "the migration has alread
 
 **Not chosen.** Having `retry` honour the cancel. The VM then has no VMM at the source, so that would lose its only copy.
 
-**Tests.** `test_a_cancel_is_not_confirmed_while_a_retry_could_undo_it` and the next three, in [test_last_word.py](../../../tests/test_last_word.py), and `Api.TheCancelOfAPausedVmIsAnsweredByItsOutcome`.
+**Tests.** `test_a_cancel_is_not_confirmed_while_a_retry_could_undo_it` and the next three, in [test_last_word.py](../../../tests/handover/test_last_word.py), and `Api.TheCancelOfAPausedVmIsAnsweredByItsOutcome`.

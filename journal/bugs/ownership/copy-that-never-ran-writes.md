@@ -15,4 +15,4 @@ Found by an independent tester of [the cure for stale QEMUs](stale-qemu-writes-a
 
 The earlier cure had also made a stopped guest's `savevm` wait for a directory that hangs, where QEMU's locks guard the image. Such a command now leaves the directory alone.
 
-**Tests.** The first four of [test_unlocked_images.py](../../../tests/test_unlocked_images.py), and `test_one_that_has_locked_them_needs_no_directory_for_that` in [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**Tests.** The first four of [test_unlocked_images.py](../../../tests/fence/test_unlocked_images.py), and `test_one_that_has_locked_them_needs_no_directory_for_that` in [test_fence_exits.py](../../../tests/fence/test_fence_exits.py).

@@ -10,4 +10,4 @@ Found by an independent tester of the operator's side.
 
 **Fix.** It takes that word too, in all four such calls. The planner heeds it, and names a VM once.
 
-**Test.** `test_a_source_that_has_crashed_still_says_that_its_vm_has_arrived_stopped` in [test_outdated_fates.py](../../../tests/test_outdated_fates.py).
+**Test.** `test_a_source_that_has_crashed_still_says_that_its_vm_has_arrived_stopped` in [test_outdated_fates.py](../../../tests/reporting/test_outdated_fates.py).

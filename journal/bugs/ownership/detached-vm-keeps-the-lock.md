@@ -8,4 +8,4 @@ Found by an independent tester. No host had the VM, and every boot was refused w
 
 **Fix.** A detach tells that thread to end, and it lets go as it does. The detach itself must not wait for storage.
 
-**Tests.** `test_one_that_detaches_there_keeps_no_boot_away` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_one_that_detaches_there_keeps_no_boot_away` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

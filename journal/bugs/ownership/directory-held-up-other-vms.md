@@ -22,4 +22,4 @@ With the directory on CephFS, one host lost power. The start of an unrelated dom
 
 **What is left.** The first start of a VM whose disks keep no mark still waits for a dead host's eviction. A VM without disks can be booted twice while its file is being made.
 
-**Tests.** [test_fence_on_busy_storage.py](../../../tests/test_fence_on_busy_storage.py) and [bounded_store_test.cc](../../../src/vmm/fence/bounded_store_test.cc). They act the stalls out with a preloaded library. The fix was not run on a real CephFS.
+**Tests.** [test_fence_on_busy_storage.py](../../../tests/fence/test_fence_on_busy_storage.py) and [bounded_store_test.cc](../../../src/vmm/fence/bounded_store_test.cc). They act the stalls out with a preloaded library. The fix was not run on a real CephFS.

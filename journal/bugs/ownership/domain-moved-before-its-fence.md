@@ -8,4 +8,4 @@ Found by an independent tester, on storage that was slow to flush. Both agents c
 
 **Fix.** It is written and flushed before the agent is told. A destination that is killed in that flush leaves its source whole, [though stale](half-a-mark.md).
 
-**Tests.** [test_libvirt_fence_waits.py](../../../tests/test_libvirt_fence_waits.py).
+**Tests.** [test_libvirt_fence_waits.py](../../../tests/libvirt/test_libvirt_fence_waits.py).

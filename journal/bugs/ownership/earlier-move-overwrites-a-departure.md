@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** No ending writes [the one record of a departure](../../decisions/one-record-of-a-departure.md), and a move that is picked up after a restart leaves another move's alone.
 
-**Test.** `test_no_boot_of_a_vm_whose_earlier_move_has_ended_late` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).
+**Test.** `test_no_boot_of_a_vm_whose_earlier_move_has_ended_late` in [test_forgotten_departures.py](../../../tests/boot_guard/test_forgotten_departures.py).

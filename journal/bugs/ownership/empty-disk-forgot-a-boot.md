@@ -8,4 +8,4 @@ Found by an independent tester of [an earlier fix](full-disk-forgot-a-boot.md). 
 
 **Fix.** A note that tells of a boot is kept, and refuses an attempt by itself. It also answers a source that is about to send the VM elsewhere, which no test shows.
 
-**Test.** `test_no_retry_runs_a_copy_after_a_boot_that_the_destination_has_seen` in [test_gaps_after_restarts.py](../../../tests/test_gaps_after_restarts.py).
+**Test.** `test_no_retry_runs_a_copy_after_a_boot_that_the_destination_has_seen` in [test_gaps_after_restarts.py](../../../tests/reporting/test_gaps_after_restarts.py).

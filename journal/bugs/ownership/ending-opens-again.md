@@ -17,4 +17,4 @@ Two other signs of a reboot were weighed. A missing note is one only until the r
 **Why the ending itself cannot come back.** This host cannot know it: its disk is the same as if it had lost power in the pause, when the source may still keep the VM, and `failed` would then be [false](failed-and-then-completed.md). Nor can the source know when to repeat itself, since it has had its answer.
 So destinations would have to call sources. They have no address for that, and no network has had to allow it. That was not tried.
 
-**Test.** `test_a_destination_keeps_an_ending_that_its_disk_lacks` in [test_endings_agree.py](../../../tests/test_endings_agree.py). Its case with a reboot demanded the lost ending, and now demands `unknown`. [test_unknown_endings.py](../../../tests/test_unknown_endings.py) has what follows that.
+**Test.** `test_a_destination_keeps_an_ending_that_its_disk_lacks` in [test_endings_agree.py](../../../tests/reporting/test_endings_agree.py). Its case with a reboot demanded the lost ending, and now demands `unknown`. [test_unknown_endings.py](../../../tests/reporting/test_unknown_endings.py) has what follows that.

@@ -12,4 +12,4 @@ Found by an independent tester, with a VMM whose state is all in guest memory. A
 
 **A wrong guess.** That the entry's number had to travel with the state, and so wait for the next version of the wire. The move's id travels already.
 
-**Tests.** `test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), `test_nor_when_the_vm_saves_the_same_state_again` in [test_fence_memory.py](../../../tests/test_fence_memory.py), and `NorAStateThatIsFirstLoadedThen`.
+**Tests.** `test_a_stale_state_is_not_taken_for_a_later_one_with_the_same_bytes` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), `test_nor_when_the_vm_saves_the_same_state_again` in [test_fence_memory.py](../../../tests/fence/test_fence_memory.py), and `NorAStateThatIsFirstLoadedThen`.

@@ -25,4 +25,4 @@ One place did still take an attempt for the migration. The destination's counter
 
 **One more after an upgrade,** also an independent tester's. An older agent's ledger has the pause but not the wait, so a destination that was upgraded in the pause said `failed` again. It now awaits the last word unless it has heard that the source is too old to retry. If it never hears such a source again, that takes an `abandon`.
 
-**Tests.** `test_a_destination_tells_no_ending_while_the_source_keeps_the_vm`, and [test_last_word.py](../../../tests/test_last_word.py). [test_unknown_endings.py](../../../tests/test_unknown_endings.py) has `unknown` and the counter. It replaces a test which demanded `unknown` of a host that was running the VM. The chaos no longer excuses a `failed` that came before a `retry`.
+**Tests.** `test_a_destination_tells_no_ending_while_the_source_keeps_the_vm`, and [test_last_word.py](../../../tests/handover/test_last_word.py). [test_unknown_endings.py](../../../tests/reporting/test_unknown_endings.py) has `unknown` and the counter. It replaces a test which demanded `unknown` of a host that was running the VM. The chaos no longer excuses a `failed` that came before a `retry`.

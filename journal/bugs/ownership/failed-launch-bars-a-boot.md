@@ -14,4 +14,4 @@ A tester found that this costs a fenced VM the word too, if its source dies and 
 
 To ask the source was considered. A destination does not know where its source listens.
 
-**Tests.** The last two in [test_library_contract.py](../../../tests/test_library_contract.py).
+**Tests.** The last two in [test_library_contract.py](../../../tests/service/test_library_contract.py).

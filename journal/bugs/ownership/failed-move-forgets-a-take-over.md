@@ -8,4 +8,4 @@ Found by an independent tester. A source was cut off, failed the move, and could
 
 **Fix.** After a pause it goes only at the ending, and stays if the resume was given up or the VMM died first.
 
-**Test.** `test_a_vm_that_its_source_could_not_resume_may_have_been_taken_over` in [test_departures.py](../../../tests/test_departures.py).
+**Test.** `test_a_vm_that_its_source_could_not_resume_may_have_been_taken_over` in [test_departures.py](../../../tests/boot_guard/test_departures.py).

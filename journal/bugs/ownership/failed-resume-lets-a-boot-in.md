@@ -17,4 +17,4 @@ A boot under 17adea34 does not heed the entry. It makes this copy stale, whose V
 
 **A limit.** A VMM that was never seen with its lock is locked out, as under 17adea34. The header says so.
 
-**Tests.** `test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails`, `test_no_boot_gets_in_ahead_of_a_vmms_own_lock` and `test_if_it_dies_there_a_boot_needs_the_mark_removed` in [test_fence_locks.py](../../../tests/test_fence_locks.py). The model finds `BUG_LOAN_HAS_NO_ENTRY`.
+**Tests.** `test_a_vmm_that_locks_nothing_keeps_the_lock_when_its_resume_fails`, `test_no_boot_gets_in_ahead_of_a_vmms_own_lock` and `test_if_it_dies_there_a_boot_needs_the_mark_removed` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py). The model finds `BUG_LOAN_HAS_NO_ENTRY`.

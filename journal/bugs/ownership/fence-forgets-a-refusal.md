@@ -8,4 +8,4 @@ Found by an independent tester. A refused destination is asked again each second
 
 **Fix.** "Stale" stands until that place reads as empty. That has to be on the same type of file system, since an unmounted directory is empty too. A full mark now drops an entry of the VM that has most, so no VM crowds out another.
 
-**Tests.** `test_a_refused_copy_does_not_run_when_it_cannot_look` in [test_fence_memory.py](../../../tests/test_fence_memory.py), `ARefusalStandsUntilTheMarkIsRemoved` and `NorDoTheMovesOfAnotherVm`.
+**Tests.** `test_a_refused_copy_does_not_run_when_it_cannot_look` in [test_fence_memory.py](../../../tests/fence/test_fence_memory.py), `ARefusalStandsUntilTheMarkIsRemoved` and `NorDoTheMovesOfAnotherVm`.

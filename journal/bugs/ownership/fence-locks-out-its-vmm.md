@@ -10,4 +10,4 @@ Found by an independent tester. Such a VMM unlocks in `pause` and locks in `resu
 
 **What failed.** At first it let go only after a `resume` that had failed, and called that again, so that no boot could come between the mark and an ordinary start. A VMM that waits for its lock, with `F_SETLKW`, never fails, and so still waited for ever. Since the mark keeps boots off, the first call can go without the lock.
 
-**Tests.** `test_a_vmm_may_lock_its_whole_image_as_it_resumes` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_a_vmm_may_lock_its_whole_image_as_it_resumes` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

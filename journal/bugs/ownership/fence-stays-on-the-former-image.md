@@ -12,4 +12,4 @@ Found by an independent tester. A guest was stopped or saved after a snapshot or
 
 **Limits.** Nothing tells of a pivot, so a run on the old image counts only if it was seen before. With `locking=off` and no directory, a whole run on the new image is missed if the guest has stood still since that pivot.
 
-**Tests.** `test_a_saved_guest_is_stale_after_a_boot_on_its_new_image`, `test_a_stopped_guests_snapshot_hides_no_boot`, `test_cont_does_not_wait_for_storage_that_the_vm_has_left` and `test_snapshots_and_commits_need_no_word` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_a_saved_guest_is_stale_after_a_boot_on_its_new_image`, `test_a_stopped_guests_snapshot_hides_no_boot`, `test_cont_does_not_wait_for_storage_that_the_vm_has_left` and `test_snapshots_and_commits_need_no_word` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

@@ -10,4 +10,4 @@ QEMU writes some images merely as it opens them, so a stopped copy reserves thos
 
 **Weighed.** To parse the option out of the command line and of `blockdev-add` would miss `blockdev-reopen` and configuration files. To reserve every qcow2 that QEMU does not lock would refuse a failover beside any stopped guest.
 
-**Tests.** [test_fence_below_filters.py](../../../tests/test_fence_below_filters.py).
+**Tests.** [test_fence_below_filters.py](../../../tests/fence/test_fence_below_filters.py).

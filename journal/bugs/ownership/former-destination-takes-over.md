@@ -20,4 +20,4 @@ And one of the check of the promises: an `abandon` at the source said `lost`, wh
 
 **Not this bug.** If the source has run the VM again, a truthful `take-over` still runs a stale copy, and step 2 of the runbook is all that stands in the way.
 
-**Tests.** `test_a_former_destination_takes_over_no_vm_that_runs_on_another` and the next, in [test_unseen_runs.py](../../../tests/test_unseen_runs.py). As an expected failure, the first asked both that the VM go elsewhere and that the host which had heard nothing refuse, which no cure can give. Two tests of `retry --to` now say `take-back` first. The model and the simulator do not have the new refusal, which is the agent's.
+**Tests.** `test_a_former_destination_takes_over_no_vm_that_runs_on_another` and the next, in [test_unseen_runs.py](../../../tests/boot_guard/test_unseen_runs.py). As an expected failure, the first asked both that the VM go elsewhere and that the host which had heard nothing refuse, which no cure can give. Two tests of `retry --to` now say `take-back` first. The model and the simulator do not have the new refusal, which is the agent's.

@@ -8,4 +8,4 @@ Found by an independent tester. A destination's agent was restarted with another
 
 **Fix.** It cannot tell while the VMM of any arrival of that VM lives unattached, at whichever socket.
 
-**Test.** `test_a_vmm_at_a_former_socket_is_not_denied` in [test_departures.py](../../../tests/test_departures.py).
+**Test.** `test_a_vmm_at_a_former_socket_is_not_denied` in [test_departures.py](../../../tests/boot_guard/test_departures.py).

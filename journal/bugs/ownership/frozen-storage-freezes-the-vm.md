@@ -8,4 +8,4 @@ Found by an independent tester, with writes that hang as under `fsfreeze`. The V
 
 **Fix.** That step writes the mark back as it is.
 
-**Tests.** `test_a_move_waits_for_writes_that_hang_before_it_pauses_the_vm` in [test_fence_troubles.py](../../../tests/test_fence_troubles.py).
+**Tests.** `test_a_move_waits_for_writes_that_hang_before_it_pauses_the_vm` in [test_fence_troubles.py](../../../tests/fence/test_fence_troubles.py).

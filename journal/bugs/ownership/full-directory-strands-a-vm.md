@@ -8,4 +8,4 @@ Found by an independent tester, on a full tmpfs. The boot went through, but the 
 
 **Fix.** The data goes first. The look for the listing also asks for that room.
 
-**Tests.** `test_a_directory_with_room_for_no_data_costs_only_the_fence` in [test_fence_troubles.py](../../../tests/test_fence_troubles.py).
+**Tests.** `test_a_directory_with_room_for_no_data_costs_only_the_fence` in [test_fence_troubles.py](../../../tests/fence/test_fence_troubles.py).

@@ -8,4 +8,4 @@ Found by an independent tester of [an earlier fix](retry-missed-a-boot.md). The 
 
 **Fix.** The link that keeps what was shown of a migration keeps that too. Like the notes of boots, it lasts until the host reboots. A host that reboots on such a disk has no trace of the boot.
 
-**Tests.** `test_a_boot_that_the_destination_has_seen_outlasts_its_agent` in [test_refusals_and_boots.py](../../../tests/test_refusals_and_boots.py).
+**Tests.** `test_a_boot_that_the_destination_has_seen_outlasts_its_agent` in [test_refusals_and_boots.py](../../../tests/boot_guard/test_refusals_and_boots.py).

@@ -29,4 +29,4 @@ A boot is still refused where the missing write could leave another copy fresh: 
 
 **What is left.** A VMM other than QEMU still waits or is refused. Only the image's owner or root can set such a time, and `strictatime` or a `touch` erases it. The saved file then stays fresh until the VM's next run is marked.
 
-**Tests.** [test_fence_on_full_xfs.py](../../../tests/test_fence_on_full_xfs.py), on a real XFS.
+**Tests.** [test_fence_on_full_xfs.py](../../../tests/fence/test_fence_on_full_xfs.py), on a real XFS.

@@ -17,4 +17,4 @@ Found by an independent tester. A VM had two disks, and writes to the second hun
 **What is left.** A destination that loses power there, or a boot that dies there, leaves no proof, and no fix is possible: a death just before the guest's first instruction and one just after it leave the same bytes on the storage. So the fence has to refuse a sound copy or admit a stale one.
 A `retry --to` another host does not get the proof, which would take a new version of the wire. That was not built. Nor does it outlast a further attempt. In each case the copy is kept, and removing the mark frees it.
 
-**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` and the three after it, of which two are expected to fail, in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.
+**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/fence/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` and the three after it, of which two are expected to fail, in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.

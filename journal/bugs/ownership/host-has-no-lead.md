@@ -18,4 +18,4 @@ Known from earlier testers, in three forms. In each, all agents answered.
 
 **Two gaps that a tester of this fix showed.** After a round trip the records form a circle, so no host said no, and none noted the asker. The asker now asks the last host once more and names that record, which then leads to the asker. No host on a circle has the VM, so its records tell nothing else. And `virsh restore` asked nobody. It now asks as a start does.
 
-**Tests.** [test_libvirt_departures.py](../../../tests/test_libvirt_departures.py), and in [test_departures.py](../../../tests/test_departures.py) `test_no_boot_after_a_cold_boot_on_an_earlier_host` and the five after it, of which three are expected to fail, and `test_no_boot_after_a_round_trip_and_a_cold_boot`.
+**Tests.** [test_libvirt_departures.py](../../../tests/libvirt/test_libvirt_departures.py), and in [test_departures.py](../../../tests/boot_guard/test_departures.py) `test_no_boot_after_a_cold_boot_on_an_earlier_host` and the five after it, of which three are expected to fail, and `test_no_boot_after_a_round_trip_and_a_cold_boot`.

@@ -8,4 +8,4 @@ Found by an independent tester of [an earlier fix](retry-missed-a-boot.md). The 
 
 **Fix.** The agent puts both through one check, as they are sent. The source then waits for an operator. The attempt's own look for a boot would not have done: no note is left once its VMM has died.
 
-**Tests.** `test_a_boot_while_the_destinations_disk_holds_its_ending_up` in [test_refusals_and_boots.py](../../../tests/test_refusals_and_boots.py).
+**Tests.** `test_a_boot_while_the_destinations_disk_holds_its_ending_up` in [test_refusals_and_boots.py](../../../tests/boot_guard/test_refusals_and_boots.py).

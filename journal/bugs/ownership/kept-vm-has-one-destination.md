@@ -19,4 +19,4 @@ A `retry` to the same host finds out by itself that a `take-back` was false. So 
 
 **What is left.** As with any `take-back` or `retry`, a false word can run the VM twice, here if the first host cannot be reached. [A truthful `take-over` there](former-destination-takes-over.md) could too, and no longer can. The new host cannot tell that the VM ran there and left again. A VMM that has detached and kept the ledger can still pick among routes that operators have named for this move.
 
-**Tests.** [test_other_destination.py](../../../tests/test_other_destination.py), whose first test replaces an expected failure that asked for the same by `migrate`, and `LedgerFileTest`. The simulator's `detours` find the planted `detour_leaves_a_live_attempt`, and the model `BUG_ROUTE_CHANGES_BEFORE_ITS_KEEPER`.
+**Tests.** [test_other_destination.py](../../../tests/handover/test_other_destination.py), whose first test replaces an expected failure that asked for the same by `migrate`, and `LedgerFileTest`. The simulator's `detours` find the planted `detour_leaves_a_live_attempt`, and the model `BUG_ROUTE_CHANGES_BEFORE_ITS_KEEPER`.

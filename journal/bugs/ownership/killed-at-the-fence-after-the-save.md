@@ -12,4 +12,4 @@ Found by an independent tester. The VM was paused and saved, and the library wai
 
 **What stays.** That is still so after the `retry`, which then rests on the operator's word alone. The copy's entry in the mark has a number, but only the state's own bytes travel to the next VMM.
 
-**Tests.** [test_killed_at_the_fence.py](../../../tests/test_killed_at_the_fence.py).
+**Tests.** [test_killed_at_the_fence.py](../../../tests/fence/test_killed_at_the_fence.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** The source writes [the one record of a departure](../../decisions/one-record-of-a-departure.md) as the move begins, and `abandon` leaves it.
 
-**Test.** `test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).
+**Test.** `test_no_boot_of_a_vm_that_has_arrived_though_it_was_abandoned` in [test_forgotten_departures.py](../../../tests/boot_guard/test_forgotten_departures.py).

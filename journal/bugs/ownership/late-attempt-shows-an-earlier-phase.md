@@ -8,4 +8,4 @@ Found by an independent tester. The first VMM at the destination was stalled thr
 
 **Fix.** A ledger that comes back inherits the phase, the progress and that note too.
 
-**Tests.** [test_late_attempts.py](../../../tests/test_late_attempts.py).
+**Tests.** [test_late_attempts.py](../../../tests/handover/test_late_attempts.py).

@@ -12,4 +12,4 @@ Found by an independent tester, and twice by the check of the promises, last in 
 
 **Limits.** A reboot takes the note, which belongs to [that bug](unsaved-ending-opens-again.md). While the earlier attempt's own VMM lives and its attempt is under way, that attempt is what is shown.
 
-**Tests.** `test_an_arrival_at_the_second_attempt_that_a_full_disk_has_missed_outlasts_the_agent` and `test_a_second_attempts_ending_outlasts_a_disk_that_has_only_the_first` in [test_endings_agree.py](../../../tests/test_endings_agree.py), and `History.AChangeToAnEarlierAttemptLeavesTheNotedEndingOfALaterOne`.
+**Tests.** `test_an_arrival_at_the_second_attempt_that_a_full_disk_has_missed_outlasts_the_agent` and `test_a_second_attempts_ending_outlasts_a_disk_that_has_only_the_first` in [test_endings_agree.py](../../../tests/reporting/test_endings_agree.py), and `History.AChangeToAnEarlierAttemptLeavesTheNotedEndingOfALaterOne`.

@@ -9,4 +9,4 @@ The lease was a test program's. By reading, Samba and Linux's NFS server take su
 
 **Fix.** The flag is gone.
 
-**Test.** [test_fence_on_busy_storage.py](../../../tests/test_fence_on_busy_storage.py).
+**Test.** [test_fence_on_busy_storage.py](../../../tests/fence/test_fence_on_busy_storage.py).

@@ -8,4 +8,4 @@ Found by an independent tester. The storage's service of locks was away for 3 s.
 
 **Fix.** The descriptor is kept through such an error, and every renewal asks for the lock again, also if the boot never got it.
 
-**Tests.** `test_so_is_one_whose_service_was_away` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_so_is_one_whose_service_was_away` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

@@ -8,4 +8,4 @@ Found by an independent tester of [the record of a departure](../../decisions/on
 
 **Fix.** Only a completed arrival removes it, as in the model.
 
-**Test.** The last in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).
+**Test.** The last in [test_forgotten_departures.py](../../../tests/boot_guard/test_forgotten_departures.py).

@@ -25,4 +25,4 @@ A whole cure needs a stream that says which mark has noted it. That takes a sect
 
 **What is left.** Such a file runs after about 20 later saves or migrations by QEMU itself, or after 30 moves by b1b81e6d's library.
 
-**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/test_fence_gaps.py). The last two of [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), of which the second is expected to fail.
+**Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py). The last two of [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py), of which the second is expected to fail.

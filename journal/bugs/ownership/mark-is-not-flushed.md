@@ -8,4 +8,4 @@ Found by an independent tester, on a copy of an ext4 device. It had the destinat
 
 **Fix.** A write that makes another copy stale is flushed before the guest runs.
 
-**Tests.** `test_a_guest_runs_only_once_the_mark_on_its_image_is_flushed` in [test_fence_errors.py](../../../tests/test_fence_errors.py).
+**Tests.** `test_a_guest_runs_only_once_the_mark_on_its_image_is_flushed` in [test_fence_errors.py](../../../tests/fence/test_fence_errors.py).

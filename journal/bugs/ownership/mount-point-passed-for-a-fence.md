@@ -14,4 +14,4 @@ To refuse only the boots of VMs without marked images comes too late: QEMU may w
 
 **What is left.** A local directory that is mounted there passes, as a container's volume does. [A move shows that](unshared-fence-passes-for-one.md).
 
-**Tests.** [test_fence_mount_point.py](../../../tests/test_fence_mount_point.py).
+**Tests.** [test_fence_mount_point.py](../../../tests/fence/test_fence_mount_point.py).

@@ -8,7 +8,7 @@ Found by the audit. The destination's VMM hung after its load and was killed, an
 
 **Fix.** The library notes it in the ledger when the command comes. A destination whose VMM has gone without that note promises that the VM never ran, and the source resumes it. A VMM with an older library notes nothing, and its VM is lost as before. After a loss of power there is no proof, so it takes the operator's word. The model finds the old bug as `BUG_EVERY_DEATH_LOSES_THE_VM`, a false promise as `BUG_RESUME_IS_NOT_NOTED`, and a false word as `BUG_DESTINATION_WAS_NOT_OFF`. The simulator finds the first two.
 
-**Test.** `test_a_vmm_that_dies_before_it_resumes_the_vm_leaves_it_at_the_source`, with `test_a_vm_whose_resume_had_begun_never_goes_back`, and the last three of tests/test_take_over.py.
+**Test.** `test_a_vmm_that_dies_before_it_resumes_the_vm_leaves_it_at_the_source`, with `test_a_vm_whose_resume_had_begun_never_goes_back`, and the last three of tests/handover/test_take_over.py.
 
 **Failed attempt.** An independent tester of the fixes broke the first version twice, both times with the agent of the last release.
 

@@ -8,4 +8,4 @@ Found by an independent tester, with `locking=off`. A second boot then ran besid
 
 **Fix.** That look creates the attribute if there is none, and the lock no longer depends on the write. The renewal marks the run once there is room.
 
-**Tests.** `test_an_image_without_room_for_a_mark_is_listed_so_and_locked` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_an_image_without_room_for_a_mark_is_listed_so_and_locked` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

@@ -17,5 +17,5 @@ That look had a bug of its own, which a tester found after it had landed: a VMM 
 
 **Since then.** [A VM that has a manager](../libvirt/managed-vm-gets-no-second-attempt.md) gets another attempt too, and a kept VM can go to [another host](kept-vm-has-one-destination.md). The bugs that `retry` brought have their own pages. Still open are [an ending that changes](failed-and-then-completed.md), [a `cancel` that is undone](cancel-confirmed-before-the-resume.md), [an unseen boot](retry-missed-a-boot.md), [a `take-over` at a host that was left](former-destination-takes-over.md) and [progress that falls](../reporting/progress-falls-on-a-retry.md).
 
-**Tests.** `test_an_outage_at_the_pause_costs_only_time_though_the_source_vmm_dies`, `test_a_second_vmm_can_take_a_vm_that_never_ran_in_the_first` and [test_second_attempt.py](../../../tests/test_second_attempt.py).
+**Tests.** `test_an_outage_at_the_pause_costs_only_time_though_the_source_vmm_dies`, `test_a_second_vmm_can_take_a_vm_that_never_ran_in_the_first` and [test_second_attempt.py](../../../tests/handover/test_second_attempt.py).
 The simulator's `orphans` find the planted `no_second_attempt`, `attempt_begins_unasked`, `attempt_after_the_vm_has_run` and `first_attempts_blocks_count`, and the model `BUG_NO_SECOND_ATTEMPT`, `BUG_ATTEMPT_BEGINS_UNASKED` and `BUG_A_LOST_VM_BEGINS_AGAIN`.

@@ -10,4 +10,4 @@ It came with [the one guard for boots](../../decisions/one-boot-guard.md), and a
 
 The first try took it down when the lanes had closed, as before. The test still failed: a destination's lanes also close when its source falls silent. An unmarked notice would have refused a shutdown and a boot while the agent is down, since the library then counts any notice of an open move.
 
-**Test.** `test_no_boot_beside_a_vm_whose_other_host_has_yet_to_hear_of_the_end` in [test_boot_guard.py](../../../tests/test_boot_guard.py).
+**Test.** `test_no_boot_beside_a_vm_whose_other_host_has_yet_to_hear_of_the_end` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py).

@@ -10,4 +10,4 @@ Found by an independent tester. A VM had been moved 32 times. In its next pause 
 
 **What failed.** The design asked only whether that latest entry was in the earlier mark. But a full mark drops the entry of an ended run first, so a backup from the run before looks exactly like a later boot. Only an order tells them apart.
 
-**Tests.** `test_a_full_mark_that_comes_back_old_refuses_nothing` in [test_fence_memory.py](../../../tests/test_fence_memory.py), and `AFullMarkThatComesBackOldRefusesNothing`.
+**Tests.** `test_a_full_mark_that_comes_back_old_refuses_nothing` in [test_fence_memory.py](../../../tests/fence/test_fence_memory.py), and `AFullMarkThatComesBackOldRefusesNothing`.

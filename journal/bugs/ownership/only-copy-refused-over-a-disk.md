@@ -23,4 +23,4 @@ And `take-over` was at first allowed for a whole VM that had been given back. An
 **Where it ends.** A resume that fails also ends the migration, and the domain is then the source's alone, like any paused domain. The destination's QEMU may hold some of the disks, and lets go of them only by exiting,
 so to keep it any longer could leave both paused for ever. An older source is refused as before.
 
-**Tests.** `test_nor_does_it_if_the_sources_qemu_has_died` and the four that follow it in tests/test_libvirt_handover.py, `Managed.ButNotIfItIsTheOnlyCopy`, `Managed.NorIfItHasBecomeThatSinceTheSourcesLastWord`, and `GivenBack.*`.
+**Tests.** `test_nor_does_it_if_the_sources_qemu_has_died` and the four that follow it in tests/libvirt/test_libvirt_handover.py, `Managed.ButNotIfItIsTheOnlyCopy`, `Managed.NorIfItHasBecomeThatSinceTheSourcesLastWord`, and `GivenBack.*`.

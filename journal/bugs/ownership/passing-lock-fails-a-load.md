@@ -8,4 +8,4 @@ Found by an independent tester. A boot that its agent was about to refuse held t
 
 **Fix.** A copy that the mark calls fresh is loaded whoever holds the lock. It waits for that at its start.
 
-**Tests.** `test_a_lock_that_passes_fails_no_load` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_a_lock_that_passes_fails_no_load` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

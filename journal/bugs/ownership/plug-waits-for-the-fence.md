@@ -9,4 +9,4 @@ Found by an independent tester, who plugged in a device that is no disk.
 **Fix.** The renewal first reads the directory without the mutex, and so hangs there. Only a hang that begins in the instant between that read and the renewal's own still holds a plug up, as any hang does a `stop`.
 To leave the plug's mark to the renewal's thread would let a guest write an unmarked image for 2 s.
 
-**Tests.** `test_a_plug_does_not_wait_for_a_directory_that_hangs` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** `test_a_plug_does_not_wait_for_a_directory_that_hangs` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

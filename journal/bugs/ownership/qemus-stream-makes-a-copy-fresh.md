@@ -27,4 +27,4 @@ At first it did so as if it had written a stream, so the next `cont` withdrew th
 
 **What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry.
 
-**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the five after it. For the last, `test_so_it_does_after_moves_to_and_from_the_last_release`.
+**Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the five after it. For the last, `test_so_it_does_after_moves_to_and_from_the_last_release`.

@@ -8,4 +8,4 @@ Found by chaos with troubled storage, in 2 of 45 seeds. A move failed on read-on
 
 **Fix.** Such a descriptor is replaced as soon as the file opens for writing.
 
-**Test.** `test_a_vm_that_resumed_on_read_only_storage_moves_once_that_is_mended` in [test_fence_errors.py](../../../tests/test_fence_errors.py).
+**Test.** `test_a_vm_that_resumed_on_read_only_storage_moves_once_that_is_mended` in [test_fence_errors.py](../../../tests/fence/test_fence_errors.py).

@@ -9,4 +9,4 @@ Found by two independent testers. A backup had a shared lock on the image, or on
 **Fix.** Only a writer's lock on an image is. Beside a reader, a copy that the mark calls fresh takes a shared lock on the VM's byte, which keeps boots off once the reader has gone. Until then the reader's lock hides it, so a boot is refused.
 To wait for the reader would have let any user who may read the file hold a VM in its blackout. Two fresh copies [take turns](two-starts-beside-a-reader.md).
 
-**Tests.** `test_a_readers_lock_holds_up_no_move_and_admits_no_second_boot` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_a_readers_lock_holds_up_no_move_and_admits_no_second_boot` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

@@ -20,4 +20,4 @@ The last also changes a stalled agent's verdict on such a boot. It used to give 
 
 **What is left.** The old library tells of no fence as it boots. So it is not refused for a silent host if the old agent began the move and the VMM died in it, though the VM has no fence. That release did the same, and `test_nor_is_the_released_library_let_in_there_for_silence` is expected to fail. A tester's random runs also had a fenced VM with today's adapter taken for unfenced after such a move. By reading, the old agent tells the VMM no move's id, so the mark cannot name it. That was not reduced to a case. An agent that cannot see a VMM's threads takes it to have begun.
 
-**Tests.** `test_nor_a_move_that_the_last_release_has_left_open` and the four after it, and `test_nor_after_a_restart_of_the_agent_whose_lead_has_been_turned`, in [test_departures.py](../../../tests/test_departures.py).
+**Tests.** `test_nor_a_move_that_the_last_release_has_left_open` and the four after it, and `test_nor_after_a_restart_of_the_agent_whose_lead_has_been_turned`, in [test_departures.py](../../../tests/boot_guard/test_departures.py).

@@ -10,4 +10,4 @@ Found by an independent tester of [an earlier fix](retry-missed-a-boot.md). The 
 
 **Second fix.** That left a VMM that stalls for longer still. Its lock does not say which VM it has, and to wait without end would let any stalled VMM keep other VMs paused. So the notice now outlasts the destination's VMM, and [the guard](../../decisions/one-boot-guard.md) refuses a boot that no agent sees. A VMM with the library of 17adea34 passes over that notice.
 
-**Tests.** `test_a_boot_while_the_destinations_agent_is_away` in [test_refusals_and_boots.py](../../../tests/test_refusals_and_boots.py), and `test_a_destination_whose_vmm_has_died_lets_no_boot_go_unseen` in [test_boot_guard.py](../../../tests/test_boot_guard.py).
+**Tests.** `test_a_boot_while_the_destinations_agent_is_away` in [test_refusals_and_boots.py](../../../tests/boot_guard/test_refusals_and_boots.py), and `test_a_destination_whose_vmm_has_died_lets_no_boot_go_unseen` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py).

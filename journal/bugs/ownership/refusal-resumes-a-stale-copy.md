@@ -14,4 +14,4 @@ Found by an independent tester of [the notices](stale-copy-runs-after-a-later-ru
 
 **Out of its reach.** [A boot that neither host sees](retry-missed-a-boot.md). And a source that has not handed the VM over resumes it whatever the destination runs: it owns the VM, and would do so anyway when the pause times out.
 
-**Tests.** `test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover` and the next, in [test_stale_copies.py](../../../tests/test_stale_copies.py).
+**Tests.** `test_a_refusal_resumes_no_copy_of_a_vm_that_has_run_since_the_handover` and the next, in [test_stale_copies.py](../../../tests/boot_guard/test_stale_copies.py).

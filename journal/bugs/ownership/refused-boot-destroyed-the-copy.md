@@ -8,4 +8,4 @@ Found by an independent tester. The paused VMM died while its host shut down, an
 
 **Fix.** No boot is admitted while the host keeps a copy, so none ends one. The library asks [the guard](../../decisions/one-boot-guard.md) before it calls, which also covers an agent of 17adea34. A VMM with the library of 17adea34 still looked like one that runs, until the agent [went by its thread too](records-missed-the-last-releases-moves.md).
 
-**Tests.** `test_a_supervisors_restart_does_not_cost_a_paused_vm_its_memory` in [test_boot_guard.py](../../../tests/test_boot_guard.py), and the three that follow it.
+**Tests.** `test_a_supervisors_restart_does_not_cost_a_paused_vm_its_memory` in [test_boot_guard.py](../../../tests/boot_guard/test_boot_guard.py), and the three that follow it.

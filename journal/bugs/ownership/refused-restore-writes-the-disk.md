@@ -9,4 +9,4 @@ Found by an independent tester, with a fence directory. A host saved a domain as
 **Fix.** A `migrate-incoming` from a descriptor, without that capability, takes the lock first, and keeps it until the copy has its entry.
 To set the capability would leave a restored, paused domain without its disks, and 7.2 aborts when such a one is migrated.
 
-**Tests.** `test_a_restore_is_refused_before_it_takes_them` in [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**Tests.** `test_a_restore_is_refused_before_it_takes_them` in [test_fence_exits.py](../../../tests/fence/test_fence_exits.py).

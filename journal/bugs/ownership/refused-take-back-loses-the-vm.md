@@ -18,4 +18,4 @@ A source without a VMM has nobody to ask, and leaves its attempt as before. If t
 - It waited for the resume under libvirt too. But after the offer of a whole domain the resume waits for libvirt's job, which waits for the ending. That destination needs nothing more, so there the order still ends the move at once.
 - It left the attempt if the VMM died before it had answered. Killing a VMM that hangs at its fence would then have cut the running VM off.
 
-**Tests.** `test_a_move_goes_on_after_a_refused_take_back` in [test_wrong_orders.py](../../../tests/test_wrong_orders.py), `TakeBack` in [handover_test.cc](../../../src/core/migration/handover_test.cc), the simulator's family `fenced` with two planted bugs, and the model's search `FENCED` with two more.
+**Tests.** `test_a_move_goes_on_after_a_refused_take_back` in [test_wrong_orders.py](../../../tests/fence/test_wrong_orders.py), `TakeBack` in [handover_test.cc](../../../src/core/migration/handover_test.cc), the simulator's family `fenced` with two planted bugs, and the model's search `FENCED` with two more.

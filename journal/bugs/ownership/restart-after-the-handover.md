@@ -27,4 +27,4 @@ By reading, that goes too far: it is also removed when the destination is only s
 
 **What is left.** A domain is refused only until its move has ended, since its manager also moves it unseen. It needs [the fence](../../decisions/fence.md).
 
-**Tests.** [test_boots_after_the_handover.py](../../../tests/test_boots_after_the_handover.py) and [test_departures.py](../../../tests/test_departures.py).
+**Tests.** [test_boots_after_the_handover.py](../../../tests/boot_guard/test_boots_after_the_handover.py) and [test_departures.py](../../../tests/boot_guard/test_departures.py).

@@ -13,7 +13,7 @@ It holds the VMM's presence, so `abandon`, a fleet's reboot and the shutdown scr
 **What is left.** Killing the VMM, the agent and the keeper is the loss of the host. A VMM that dies before it has [saved its state](saved-state-that-no-agent-read.md) has taken that with it.
 A migration that an older agent began has a keeper after the upgrade, and [a file of its own for the state](older-ledger-has-no-room-for-the-state.md).
 
-**Tests.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, [test_keeper.py](../../../tests/test_keeper.py), `test_a_restarted_source_has_the_state_that_the_last_agent_kept`,
+**Tests.** `test_restarting_the_source_agent_is_safe_after_its_vmm_has_died`, [test_keeper.py](../../../tests/handover/test_keeper.py), `test_a_restarted_source_has_the_state_that_the_last_agent_kept`,
 the simulator's family `orphans` with the planted `kept_state_is_forgotten`, and the model's `BUG_ALL_GOES_WITH_THE_AGENT`.
 
 **Not chosen.** Putting SIGTERM off does nothing against SIGKILL. systemd's store of descriptors needs systemd, and holds no presence.

@@ -10,4 +10,4 @@ The source's agent was restarted in the pause. The move completed, but a later f
 
 **Not built.** To correct the record to "fenced" at the move's end. Every first pause follows an answer, so it would serve only an agent that dies twice, and the error is then on the safe side.
 
-**Test.** `test_a_restart_in_the_pause_keeps_what_the_vmm_told_of_its_fence` in [test_ways_of_vms.py](../../../tests/test_ways_of_vms.py). It holds the VMM in its save, which makes the race certain.
+**Test.** `test_a_restart_in_the_pause_keeps_what_the_vmm_told_of_its_fence` in [test_ways_of_vms.py](../../../tests/fleet/test_ways_of_vms.py). It holds the VMM in its save, which makes the race certain.

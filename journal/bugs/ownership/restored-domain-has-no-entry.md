@@ -9,4 +9,4 @@ Found by an independent tester. A domain was suspended, and then saved and resto
 **Fix.** A QEMU that did not boot its VM adds an entry before it attaches with one. That makes no other copy stale, so the source can still take the VM back.
 A run from before that moment is [another bug](qemus-stream-makes-a-copy-fresh.md). The model has no such stream.
 
-**Tests.** `test_a_suspended_domain_is_stale_after_a_later_boot` in [test_libvirt_fence_streams.py](../../../tests/test_libvirt_fence_streams.py), and `OfACopyThatCameByOtherMeansAndItsSourceOnlyTheFirstStarts`.
+**Tests.** `test_a_suspended_domain_is_stale_after_a_later_boot` in [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py), and `OfACopyThatCameByOtherMeansAndItsSourceOnlyTheFirstStarts`.

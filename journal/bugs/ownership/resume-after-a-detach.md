@@ -10,4 +10,4 @@ Found by an independent tester. A destination's VMM detached while the library w
 
 **A wrong guess.** One more look after `take()` was thought enough. But where only writes hang, the wait was in the very write that makes the others stale. So `take()` now [rehearses that write](half-a-mark.md).
 
-**Tests.** `test_a_vmm_that_detaches_there_is_not_resumed` in [test_fence_waits.py](../../../tests/test_fence_waits.py).
+**Tests.** `test_a_vmm_that_detaches_there_is_not_resumed` in [test_fence_waits.py](../../../tests/fence/test_fence_waits.py).

@@ -12,4 +12,4 @@ Found by an independent tester, in [the cure for a failed resume](failed-resume-
 
 **Not chosen.** To note only a late answer would miss a resume during which the agent is restarted.
 
-**Tests.** `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused`, `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart`, and the first three of tests/test_stopped_vms.py.
+**Tests.** `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused`, `test_a_vm_that_a_cancel_has_resumed_is_not_called_paused_after_a_restart`, and the first three of tests/reporting/test_stopped_vms.py.

@@ -18,4 +18,4 @@ A third tester found that this barred the only copy after a boot in precopy. The
 
 **Limits.** That of the earlier fix holds here too: a VMM that stalls for longer than the wait is missed. So is [a boot that has ended](retry-missed-a-boot.md) on a host that has lost its record and rebooted. An older source takes the new answer for silence, and sends the VM on as it did before.
 
-**Tests.** [test_retries_and_unheard_boots.py](../../../tests/test_retries_and_unheard_boots.py), and `test_nor_while_a_restarted_destination_has_yet_to_hear_of_the_boot` in [test_gaps_after_restarts.py](../../../tests/test_gaps_after_restarts.py).
+**Tests.** [test_retries_and_unheard_boots.py](../../../tests/boot_guard/test_retries_and_unheard_boots.py), and `test_nor_while_a_restarted_destination_has_yet_to_hear_of_the_boot` in [test_gaps_after_restarts.py](../../../tests/reporting/test_gaps_after_restarts.py).

@@ -10,4 +10,4 @@ Found by an independent tester, who also wrote the cure. The first attempt's VMM
 
 A reviewer then showed that one more restart undid this: the revived attempt had become the noted one. Its ledger now keeps that another attempt has paused the VM. Another could not break that.
 
-**Test.** `test_the_vmm_of_an_earlier_attempt_takes_no_boot_back` in [test_retries_and_unheard_boots.py](../../../tests/test_retries_and_unheard_boots.py).
+**Test.** `test_the_vmm_of_an_earlier_attempt_takes_no_boot_back` in [test_retries_and_unheard_boots.py](../../../tests/boot_guard/test_retries_and_unheard_boots.py).

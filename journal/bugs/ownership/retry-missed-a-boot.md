@@ -16,4 +16,4 @@ The library now signs the note with its ticket, and libvirt's hook with the UUID
 **What is left, and why.** [The fence](../../decisions/fence.md) closes all of this where the hosts share storage. Where they do not, no fix is possible. A boot on a third host leaves nothing on either of these. Nor does one that begins and ends while the agent is down, by an older library, by a VMM that cannot see the notice, or at a destination whose own VMM has died, where no notice is left. A reboot takes the notes.
 The agent then finds the very same files, locks and processes as if nobody had booted the VM, so no rule can refuse the one case and allow the other. To refuse both loses every VM whose VMM dies in the pause. To ask an operator first keeps each of those paused until one comes, who knows no more than whoever booted it.
 
-**Tests.** `test_no_attempt_begins_where_the_vm_was_booted_and_shut_down` in [test_last_word.py](../../../tests/test_last_word.py). In [test_unseen_runs.py](../../../tests/test_unseen_runs.py), `test_nor_is_one_retried`, and `test_no_operators_word_runs_an_offered_vm_that_was_booted_with_its_ticket` with the four that follow it, of which the last is expected to fail. For the hook, `test_if_it_had_the_same_uuid_no_operators_word_runs_the_old_copy`.
+**Tests.** `test_no_attempt_begins_where_the_vm_was_booted_and_shut_down` in [test_last_word.py](../../../tests/handover/test_last_word.py). In [test_unseen_runs.py](../../../tests/boot_guard/test_unseen_runs.py), `test_nor_is_one_retried`, and `test_no_operators_word_runs_an_offered_vm_that_was_booted_with_its_ticket` with the four that follow it, of which the last is expected to fail. For the hook, `test_if_it_had_the_same_uuid_no_operators_word_runs_the_old_copy`.

@@ -10,4 +10,4 @@ Found by an independent tester. Nothing was lost, but the VM stayed down while i
 
 **Options.** Comparing names or addresses misses a second address, a relay or NAT. Allowing it would run a kept VM where it lies, which is worth having, but a host has one record and one set of notes for each id, and would need two.
 
-**Test.** `test_a_retry_to_the_source_itself_is_refused_and_changes_nothing` in [test_other_destination.py](../../../tests/test_other_destination.py).
+**Test.** `test_a_retry_to_the_source_itself_is_refused_and_changes_nothing` in [test_other_destination.py](../../../tests/handover/test_other_destination.py).

@@ -15,4 +15,4 @@ Found by two independent testers.
 
 **A hole in that fix.** Another tester found that this last case raised no alert: it was counted only as the hosts talked. `LeftPaused::catch_up` now counts it too.
 
-**Tests.** The last three in [test_wrong_orders.py](../../../tests/test_wrong_orders.py), and `TakeOver.ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay`.
+**Tests.** The last three in [test_wrong_orders.py](../../../tests/fence/test_wrong_orders.py), and `TakeOver.ThatIsRefusedEndsOnTheSourcesWordOnceNoResumeIsUnderWay`.

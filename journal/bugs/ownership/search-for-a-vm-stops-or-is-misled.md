@@ -13,4 +13,4 @@ Two faults in how a host [follows a VM](../../decisions/one-record-of-a-departur
 
 **A wrong guess.** The first attempt told every host on the circle. Each of their records then needed the asker's answer, so two failovers in `test_no_boot_after_a_round_trip_and_a_cold_boot` needed an operator's word.
 
-**Tests.** The first three of [test_ways_of_vms.py](../../../tests/test_ways_of_vms.py).
+**Tests.** The first three of [test_ways_of_vms.py](../../../tests/fleet/test_ways_of_vms.py).

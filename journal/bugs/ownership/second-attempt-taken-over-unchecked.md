@@ -8,4 +8,4 @@ Found by an independent tester, by reading. Both VMMs died after the handover, `
 
 **Fix.** The attempt that gets the order is checked, in every stage of its ledger before the handover. The other use of a phase in these rules, `shows_stale`, is right for a later attempt too, since the VM ran before that move began.
 
-**Tests.** `test_a_second_attempt_is_checked_though_it_is_shown_in_postcopy` in [test_stale_copies.py](../../../tests/test_stale_copies.py), and `Staleness.WhateverPhaseItIsShownIn`.
+**Tests.** `test_a_second_attempt_is_checked_though_it_is_shown_in_postcopy` in [test_stale_copies.py](../../../tests/boot_guard/test_stale_copies.py), and `Staleness.WhateverPhaseItIsShownIn`.

@@ -9,4 +9,4 @@ Found by an independent tester. With `share-rw=on`, a second boot ran beside the
 **Fix.** As it notes a run, the fence looks whether QEMU's byte for "nobody else may write" is locked. If not, as also with `locking=off`, it keeps the VM's own lock on that image. VMs of other names can still share it.
 The design would only have listed such a VM as unfenced.
 
-**Tests.** `test_an_image_that_qemu_shares_gets_the_vms_lock_while_it_is_plugged_in` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_an_image_that_qemu_shares_gets_the_vms_lock_while_it_is_plugged_in` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

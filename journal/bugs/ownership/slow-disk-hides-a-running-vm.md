@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** A VMM whose move has completed runs the VM. And [the answer](../../decisions/one-record-of-a-departure.md) has a third value, so "no" takes proof.
 
-**Test.** `test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py).
+**Test.** `test_no_boot_of_a_vm_whose_arrival_has_yet_to_be_recorded` in [test_forgotten_departures.py](../../../tests/boot_guard/test_forgotten_departures.py).

@@ -10,4 +10,4 @@ We suspected it from reading, and staged it. The destination completed while the
 
 **Out of its reach.** After a reboot as well, nothing is left on that host that knows. The source then says that it has no record, stays paused, and `abandon` ends the move as `unknown`, which is true.
 
-**Test.** `test_a_source_hears_of_an_arrival_that_the_destinations_disk_has_lost` in [test_endings_agree.py](../../../tests/test_endings_agree.py).
+**Test.** `test_a_source_hears_of_an_arrival_that_the_destinations_disk_has_lost` in [test_endings_agree.py](../../../tests/reporting/test_endings_agree.py).

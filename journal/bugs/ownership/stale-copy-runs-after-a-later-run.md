@@ -16,6 +16,6 @@ A later move that has only begun is weaker proof. It refuses an operator's order
 
 **A bug in the fix,** which the same tester found: a stray boot in precopy left a note too, and cost the VM its life if its VMM later died in the pause. Both hosts now forget any note just before the pause.
 
-**VMs with a manager** left no note as they arrived, but for the unsigned one of libvirt's hook. Without the hook, a source handed its old copy over while the same domain had come to it again and ran. The agent now signs the note with the UUID, after it has ordered the resume. Test: `test_an_old_copy_is_not_handed_over_once_the_domain_has_come_here_again` in [test_libvirt_namesakes.py](../../../tests/test_libvirt_namesakes.py).
+**VMs with a manager** left no note as they arrived, but for the unsigned one of libvirt's hook. Without the hook, a source handed its old copy over while the same domain had come to it again and ran. The agent now signs the note with the UUID, after it has ordered the resume. Test: `test_an_old_copy_is_not_handed_over_once_the_domain_has_come_here_again` in [test_libvirt_namesakes.py](../../../tests/libvirt/test_libvirt_namesakes.py).
 
-**Tests.** [test_stale_copies.py](../../../tests/test_stale_copies.py).
+**Tests.** [test_stale_copies.py](../../../tests/boot_guard/test_stale_copies.py).

@@ -18,10 +18,10 @@ Found by an independent tester, with a fence directory and a qcow2 on storage wi
 - A boot by 17adea34 heeds no reservation, and storage may drop one. So such a copy also reads the mark every 2 s. Once stale, it pauses its jobs and closes its exports. Until then both write, as [after a dropped lock](storage-drops-the-lock.md).
 - A command that changes the tables counts as a run. A boot that waited with `-S` used to start with the tables from before a resize.
 
-**Backups and mirrors** were left off the list, as jobs that only read. With `copy-on-read=on` they write the image, and a stale copy's backup destroyed what the true VM had flushed. They now ask the fence, count as a run, and are paused with the other jobs. [test_fence_and_jobs.py](../../../tests/test_fence_and_jobs.py) has that.
+**Backups and mirrors** were left off the list, as jobs that only read. With `copy-on-read=on` they write the image, and a stale copy's backup destroyed what the true VM had flushed. They now ask the fence, count as a run, and are paused with the other jobs. [test_fence_and_jobs.py](../../../tests/fence/test_fence_and_jobs.py) has that.
 
 A QEMU that itself waits with `-S` had no copy, which was [another bug](copy-that-never-ran-writes.md).
 
 We thought of clearing QEMU's flag for writing on every node, which fails any write in any driver. By its source, QEMU would abort when a job's end then changes permissions, so that was not built.
 
-**Tests.** [test_fence_exits.py](../../../tests/test_fence_exits.py).
+**Tests.** [test_fence_exits.py](../../../tests/fence/test_fence_exits.py).

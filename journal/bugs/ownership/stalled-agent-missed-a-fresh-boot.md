@@ -20,4 +20,4 @@ A manager has started its VM before it attaches, so that cannot be refused. libv
 
 **Out of its reach.** A VMM with an older library, or one that sees only the socket and not its directory, reads no notice. Another manager than libvirt has to leave the note itself, unless its VMMs can.
 
-**Tests.** `test_a_stalled_agent_hands_over_no_vm_that_has_been_booted_afresh` and the two that follow it, [test_unseen_runs.py](../../../tests/test_unseen_runs.py), and `test_a_domain_that_came_and_went_while_the_agent_was_away_is_not_missed`.
+**Tests.** `test_a_stalled_agent_hands_over_no_vm_that_has_been_booted_afresh` and the two that follow it, [test_unseen_runs.py](../../../tests/boot_guard/test_unseen_runs.py), and `test_a_domain_that_came_and_went_while_the_agent_was_away_is_not_missed`.

@@ -17,4 +17,4 @@ Found by CI, in the chaos of seed 774920317 with `--scarce`. No VM was harmed.
 
 **What is left.** A reboot takes the note, [as it does for other endings](ending-opens-again.md). By reading: a VMM that attaches just between the end of that wait and the saving of the ending is kept until its own timeout.
 
-**Tests.** In [test_shortage.py](../../../tests/test_shortage.py): `test_a_move_waits_for_a_vmm_that_is_stalled_for_longer_than_its_agent_takes_to_start`, `test_a_failed_move_is_not_revived_once_the_disk_has_lost_that_too`, `test_a_move_that_has_failed_for_want_of_a_vmm_does_not_begin_again_on_an_empty_disk` and `test_nor_does_its_phase_fall_meanwhile`. Each failed before.
+**Tests.** In [test_shortage.py](../../../tests/service/test_shortage.py): `test_a_move_waits_for_a_vmm_that_is_stalled_for_longer_than_its_agent_takes_to_start`, `test_a_failed_move_is_not_revived_once_the_disk_has_lost_that_too`, `test_a_move_that_has_failed_for_want_of_a_vmm_does_not_begin_again_on_an_empty_disk` and `test_nor_does_its_phase_fall_meanwhile`. Each failed before.

@@ -8,4 +8,4 @@ Found by an independent tester. A VMM with `PAGEFERRY_TELLS_OF_RUN` attached on 
 
 **Fix.** With the flag it only takes the lock. `pageferry_will_run()` marks the run, as the header has always asked before any start.
 
-**Tests.** `test_a_vmm_that_tells_of_no_run_makes_nothing_stale` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_a_vmm_that_tells_of_no_run_makes_nothing_stale` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

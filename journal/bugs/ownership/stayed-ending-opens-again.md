@@ -10,4 +10,4 @@ Found by an independent tester of the core, with a full disk and with an old one
 
 **Fix.** The noted ending is shown at once, and outranks what the peer says, so `failed` does not turn into `cancelled`. Without a note, the source looks for the later move again for as long as the VMM is attached.
 
-**Tests.** `test_a_missed_cancel_stands_while_the_vm_moves_on_and_the_peer_is_silent` and `test_a_missed_cancel_outlasts_a_restart_in_the_pause_of_the_next_move` in [test_endings_agree.py](../../../tests/test_endings_agree.py).
+**Tests.** `test_a_missed_cancel_stands_while_the_vm_moves_on_and_the_peer_is_silent` and `test_a_missed_cancel_outlasts_a_restart_in_the_pause_of_the_next_move` in [test_endings_agree.py](../../../tests/reporting/test_endings_agree.py).

@@ -14,4 +14,4 @@ Found by four independent testers. With the fence's directory, a guest was stopp
 
 **What is left.** That tester also found that a copy which comes by QEMU's own migration or `virsh restore` [had no entry](restored-domain-has-no-entry.md), and that this [makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md).
 
-**Tests.** [test_qemu_fence_stops.py](../../../tests/test_qemu_fence_stops.py), and `AGuestThatIsStoppedIsStaleAfterABoot`.
+**Tests.** [test_qemu_fence_stops.py](../../../tests/qemu/test_qemu_fence_stops.py), and `AGuestThatIsStoppedIsStaleAfterABoot`.

@@ -18,4 +18,4 @@ To spare a boot after a clean shutdown, a VMM would have to write the mark as it
 **What is left.** A boot gets in if the first VMM cannot take the lock in that time, as when it is cut off or frozen. Both copies then run until the first can read the mark. No fix is possible on the storage: it holds just what a crash leaves, so to refuse this boot is to refuse every failover. Only cutting that host's power or disks helps.
 The listing is still as of the latest move. It was not tried on NFS.
 
-**Tests.** `test_a_lock_that_the_storage_drops_is_taken_again`, `test_qemu_stops_its_guest_if_a_boot_was_quicker` with the one after it, and `test_a_vmm_on_the_c_api_is_paused_if_a_boot_was_quicker` in [test_fence_locks.py](../../../tests/test_fence_locks.py), and the last of [test_fence_blackouts.py](../../../tests/test_fence_blackouts.py). `test_no_boot_gets_in_while_the_lock_is_gone` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py) is expected to fail.
+**Tests.** `test_a_lock_that_the_storage_drops_is_taken_again`, `test_qemu_stops_its_guest_if_a_boot_was_quicker` with the one after it, and `test_a_vmm_on_the_c_api_is_paused_if_a_boot_was_quicker` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py), and the last of [test_fence_blackouts.py](../../../tests/fence/test_fence_blackouts.py). `test_no_boot_gets_in_while_the_lock_is_gone` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py) is expected to fail.

@@ -9,4 +9,4 @@ Found by an independent tester, from a lead in a review. The storage gave `EIO` 
 **Fix.** An error has three meanings. A missing file, one that is not plain, and storage without attributes, room or locks keep no mark, and hold nobody up. Any other error is unknown, and stops the step. So does any failed write that would have made another copy stale, or given a named copy its digest.
 A denied `open` counts as no mark, since QEMU may have dropped its rights to an image, except at a directory that has named this copy.
 
-**Tests.** [test_fence_errors.py](../../../tests/test_fence_errors.py).
+**Tests.** [test_fence_errors.py](../../../tests/fence/test_fence_errors.py).

@@ -20,4 +20,4 @@ The cost: a failover beside a stuck move has to end the source's VMM first.
 
 **What is left.** A boot gets in after 3 s if the storage has dropped the reservation, or the boot has b1b81e6d's library and is no QEMU. The tests of stale copies now get their boots in by dropping it.
 
-**Tests.** [test_fence_reservations.py](../../../tests/test_fence_reservations.py), [test_fence_blackouts.py](../../../tests/test_fence_blackouts.py), `test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move` in [test_departures.py](../../../tests/test_departures.py), and `test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save` in [test_fence_changes.py](../../../tests/test_fence_changes.py).
+**Tests.** [test_fence_reservations.py](../../../tests/fence/test_fence_reservations.py), [test_fence_blackouts.py](../../../tests/fence/test_fence_blackouts.py), `test_a_supervisor_does_not_get_into_the_blackout_of_a_later_move` in [test_departures.py](../../../tests/boot_guard/test_departures.py), and `test_no_boot_gets_in_between_the_stop_of_a_move_and_its_save` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py).

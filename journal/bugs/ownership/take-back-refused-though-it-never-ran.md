@@ -12,4 +12,4 @@ The model has that step now. It allows nothing new, since the network could alwa
 
 **What is left.** A domain that libvirt has claimed is said to be owned as its resume is ordered, like any VM. A loss of power in that moment, some milliseconds, still looks like one just after it.
 
-**Tests.** `test_a_domain_that_never_ran_at_its_destination_is_brought_back_without_its_word` in [test_libvirt_last_steps.py](../../../tests/test_libvirt_last_steps.py), and `Unclaimed.*`.
+**Tests.** `test_a_domain_that_never_ran_at_its_destination_is_brought_back_without_its_word` in [test_libvirt_last_steps.py](../../../tests/libvirt/test_libvirt_last_steps.py), and `Unclaimed.*`.

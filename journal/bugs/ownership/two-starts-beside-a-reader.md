@@ -10,4 +10,4 @@ Found by reading, and then shown. A backup had locked all of the fence's file fo
 
 **What was weighed.** To wait for the reader would let any backup hold a VM in its blackout. `F_OFD_GETLK` may name only the reader's lock, and on NFS `flock()` is in the reader's way too. The wrong guess was that the cure had to be a lock.
 
-**Tests.** `test_of_two_copies_beside_a_reader_only_one_starts` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py), and `ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader`. It was tried only on a local disk.
+**Tests.** `test_of_two_copies_beside_a_reader_only_one_starts` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `ATurnThatIsNeverEndedHoldsOthersUpOnlyBesideAReader`. It was tried only on a local disk.

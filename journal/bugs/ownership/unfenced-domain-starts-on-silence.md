@@ -18,4 +18,4 @@ A domain on a network disk moved from alpha to beta. With either agent killed, `
 
 **What is left.** The source's word is believed, so a domain's first move to a host that shares no mark with it still leaves a record that silence overrules. A departure by QEMU's own migration leaves no record. b1b81e6d's agent writes a lead, and its `pageferry-qemu` starts a domain without an agent.
 
-**Tests.** [test_libvirt_unfenced_departures.py](../../../tests/test_libvirt_unfenced_departures.py).
+**Tests.** [test_libvirt_unfenced_departures.py](../../../tests/libvirt/test_libvirt_unfenced_departures.py).

@@ -35,4 +35,4 @@ The entry makes no copy stale. It only has the boot ask the other hosts, as a VM
 **What is left.** The entry comes up to 2 s after the job's end, and cannot be written to an image that QEMU can no longer open. That is an RBD image, failed storage, or a file that libvirt has given back to root by then. Neither of the last two was staged.
 A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
 
-**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/test_departures.py). [test_failover_after_changes.py](../../../tests/test_failover_after_changes.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.
+**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/boot_guard/test_departures.py). [test_failover_after_changes.py](../../../tests/fleet/test_failover_after_changes.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.

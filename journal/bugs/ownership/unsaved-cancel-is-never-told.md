@@ -10,4 +10,4 @@ Found by an independent tester. A source's disk was full and its link down when 
 
 **Limits.** A reboot takes the note, and a noted `lost` is still only shown. Both belong to [that bug](unsaved-ending-opens-again.md).
 
-**Test.** `test_a_cancel_that_outlasts_the_sources_agent_frees_the_destination` in [test_gaps_after_restarts.py](../../../tests/test_gaps_after_restarts.py).
+**Test.** `test_a_cancel_that_outlasts_the_sources_agent_frees_the_destination` in [test_gaps_after_restarts.py](../../../tests/reporting/test_gaps_after_restarts.py).

@@ -16,4 +16,4 @@ A source's `cancelled` or `failed` [is now closed and told](unsaved-cancel-is-ne
 A reboot takes the note. A disk that took no write is then the same whether the move completed, failed or was cut short by the reboot, so no program can tell those apart, and [the host says `unknown`](ending-opens-again.md).
 A disk that has only an earlier attempt [has been dealt with since](later-attempts-ending-opens-again.md).
 
-**Tests.** `test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent` in [test_endings_agree.py](../../../tests/test_endings_agree.py). `test_after_a_reboot_such_an_ending_is_unknown_and_not_awaited` replaces one that demanded the lost ending. The last three of [test_unknown_endings.py](../../../tests/test_unknown_endings.py) have the flags.
+**Tests.** `test_an_ending_that_a_full_disk_has_missed_outlasts_the_agent` in [test_endings_agree.py](../../../tests/reporting/test_endings_agree.py). `test_after_a_reboot_such_an_ending_is_unknown_and_not_awaited` replaces one that demanded the lost ending. The last three of [test_unknown_endings.py](../../../tests/reporting/test_unknown_endings.py) have the flags.

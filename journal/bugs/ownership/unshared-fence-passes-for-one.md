@@ -12,4 +12,4 @@ A new image ends that verdict, since it may be shared. At first it did not, and 
 
 **What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host. A boot on a host that the VM has left [finds out for itself](unfenced-vm-is-recorded-as-fenced.md).
 
-**Test.** `test_but_a_full_mark_refuses_none_that_was_saved_without_it` in [test_fence_gaps.py](../../../tests/test_fence_gaps.py).
+**Test.** `test_but_a_full_mark_refuses_none_that_was_saved_without_it` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py).

@@ -10,4 +10,4 @@ Found by an independent tester of the operator's side.
 
 **Fix.** `cancel` exits with 15, and the rollout pauses. `status` says `GONE` once the kernel says so. A drain notes the VM as perhaps lost, and hides that while its VMM is there. It drops the note once the VM runs. That last part leaves out libvirt's domains, whose reports do not say that they are still paused.
 
-**Tests.** [test_outdated_fates.py](../../../tests/test_outdated_fates.py), `Rollout.PausesForAVmThatACancelHasLeftPaused`, `Fate.AVmThatWasLeftPausedIsLostIfItsVmmGoesBeforeItIsResumed`.
+**Tests.** [test_outdated_fates.py](../../../tests/reporting/test_outdated_fates.py), `Rollout.PausesForAVmThatACancelHasLeftPaused`, `Fate.AVmThatWasLeftPausedIsLostIfItsVmmGoesBeforeItIsResumed`.

@@ -8,4 +8,4 @@ Found by an independent tester. One VM's pause wrote back the mark that it had r
 
 **Fix.** From reading a mark to writing it, a VMM also locks one byte that is the same for all VMs. A VMM with the library of 17adea34 does not, until it moves.
 
-**Tests.** `test_vms_that_share_an_image_do_not_undo_each_others_marks` in [test_fence_locks.py](../../../tests/test_fence_locks.py).
+**Tests.** `test_vms_that_share_an_image_do_not_undo_each_others_marks` in [test_fence_locks.py](../../../tests/fence/test_fence_locks.py).

@@ -13,4 +13,4 @@ A shared entry on the image below a snapshot would have passed for [a run there]
 
 **A limit.** Without a directory the images are known only once they are open. With `locking=off`, a run that ends in the moment between the two is missed.
 
-**Tests.** [test_fence_waiting_boots.py](../../../tests/test_fence_waiting_boots.py), `ABootThatHasOpenedItsDisksIsStaleAfterAnyRun` and `BootsThatNeverRunShareOneEntry`.
+**Tests.** [test_fence_waiting_boots.py](../../../tests/fence/test_fence_waiting_boots.py), `ABootThatHasOpenedItsDisksIsStaleAfterAnyRun` and `BootsThatNeverRunShareOneEntry`.

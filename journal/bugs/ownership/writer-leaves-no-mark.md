@@ -28,4 +28,4 @@ It is tested on ext4 and XFS. How NFS and CephFS date writes is by reading.
 **What is left.** Writers that end within that second, runs that write nothing, the images above, disks that are no files, VMMs other than QEMU, and QEMU's own migrations and saves.
 The revert could be marked by the adapter, as it takes an image. Then a QEMU that only opens the images, and never runs, would cost the paused copy its life.
 
-**Tests.** `test_a_disk_that_is_plugged_in_is_marked_once_the_guest_runs` has the first fix, and [test_fence_unmarked_writers.py](../../../tests/test_fence_unmarked_writers.py) the second. `test_no_copy_runs_after_a_boot_without_the_adapter` in [test_qemu_fence.py](../../../tests/test_qemu_fence.py) is expected to fail, since its guest writes nothing.
+**Tests.** `test_a_disk_that_is_plugged_in_is_marked_once_the_guest_runs` has the first fix, and [test_fence_unmarked_writers.py](../../../tests/fence/test_fence_unmarked_writers.py) the second. `test_no_copy_runs_after_a_boot_without_the_adapter` in [test_qemu_fence.py](../../../tests/qemu/test_qemu_fence.py) is expected to fail, since its guest writes nothing.

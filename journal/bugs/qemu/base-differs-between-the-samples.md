@@ -6,7 +6,7 @@ Known from [the design of the comparison](../../decisions/comparing-disks.md). A
 
 **Cause.** Samples that agree were taken for the same data.
 
-**Fix.** Two files of a read-only image are the same only if [a hash of all that a guest would read](../../../src/vmm/qemu/base_reader.h) agrees. It goes by sectors of 512 bytes, and leaves out zeros where nothing lies below, so format, clusters and holes do not matter.
+**Fix.** Two files of a read-only image are the same only if [a hash of all that a guest would read](../../../src/vmm/qemu/disks/base_reader.h) agrees. It goes by sectors of 512 bytes, and leaves out zeros where nothing lies below, so format, clusters and holes do not matter.
 Each QEMU begins as it starts.
 
 **Wrong guesses.**
@@ -31,5 +31,5 @@ And the reading of a touched base began only after its samples. On a slow disk t
 
 **Limits.** The kernel reports `touch -m` as a write, and [a file that was open for writing counts as written](silent-write-passed-for-a-touch.md). Such a base is read again at once. A pause that comes before the end of that waits a second, and then the move fails. A read-only disk that is not shareable, and that somebody keeps writing, holds its move in the first phase until that is cancelled. An agent of the last release does not wait, so there the move can still fail.
 
-**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the six after it and the last three of [that file](../../../tests/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
+**Tests.** `test_nor_onto_a_hosts_own_that_differs_in_any_one_byte`, the six after it and the last three of [that file](../../../tests/qemu/test_qemu_image_limits.py), and `SameDisk.HasNoOtherBaseUntilAllOfBothHasBeenRead`.
 The two expected failures were replaced, since their move now waits and does not fail. The test of a copied base under libvirt had been opening the very same file: libvirt leaves the chain out of the XML in which it replaced the name.

@@ -10,4 +10,4 @@
 
 To refuse in either case would pin every VM whose backup tool keeps such a bitmap, and copes with its loss. To carry them would be a new feature: QEMU then sends the persistent ones too, and needs the same names of nodes on both hosts.
 
-**Test.** `test_it_stays_with_a_bitmap_that_is_to_be_migrated_and_cannot_be` in `tests/test_qemu_storage.py`.
+**Test.** `test_it_stays_with_a_bitmap_that_is_to_be_migrated_and_cannot_be` in `tests/qemu/test_qemu_storage.py`.

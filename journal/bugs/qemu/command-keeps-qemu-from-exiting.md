@@ -10,4 +10,4 @@ Foreseen by reading, and then shown: of 657 QEMUs that got SIGTERM as they start
 
 **What failed.** A first draft also did so while it waited for the greeting. That can crash a QEMU that is slow to start, and has no loop yet.
 
-**Test.** [test_qemu_exit.py](../../../tests/test_qemu_exit.py). It has to win a race, so it tries 30 times.
+**Test.** [test_qemu_exit.py](../../../tests/qemu/test_qemu_exit.py). It has to win a race, so it tries 30 times.

@@ -16,4 +16,4 @@
 
 Under `pageferry run` no manager supplies the image, so the refusal stays. So does that of a read-only disk that is no CD, which cannot report a change.
 
-**Tests.** `tests/test_libvirt_cds.py` and `SameDisk.MayBeAnotherCdOnlyIfTheGuestIsToldSo`.
+**Tests.** `tests/libvirt/test_libvirt_cds.py` and `SameDisk.MayBeAnotherCdOnlyIfTheGuestIsToldSo`.

@@ -9,7 +9,7 @@ and lost later writes, and a source that had handed over wrote to the image.
 
 **Cause.** QEMU's `cont` activates the disks and then starts the VM. The gate was a hook of the second step, and its test had no disk.
 
-**Fix.** [RunCommands](../../../src/vmm/qemu/run_commands.h) stands ahead of the command, in QMP and the human monitor, also under libvirt. It is installed before QEMU serves any monitor.
+**Fix.** [RunCommands](../../../src/vmm/qemu/run_control/run_commands.h) stands ahead of the command, in QMP and the human monitor, also under libvirt. It is installed before QEMU serves any monitor.
 At a QEMU that waits, `cont` only sets QEMU's flag, as in QEMU 10, and the load clears that. The hook stays, for a debugger.
 
 A VM that arrives stopped for another's lock is [still not shown in `status`](../ownership/arrived-stopped-untold.md).

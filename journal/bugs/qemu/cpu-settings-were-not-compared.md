@@ -6,9 +6,9 @@
 
 **Cause.** We listed what to compare: the booleans of QEMU's model `base`.
 
-**Fix.** The adapter reads every plain property of the first vCPU, but for [a list of exceptions](../../../src/vmm/qemu/description.cc) with their reasons. The destination needs the same, or a larger number, or `true` for `false`. A property that only one QEMU has is passed over.
+**Fix.** The adapter reads every plain property of the first vCPU, but for [a list of exceptions](../../../src/vmm/qemu/inspect/description.cc) with their reasons. The destination needs the same, or a larger number, or `true` for `false`. A property that only one QEMU has is passed over.
 The clock's rate is among the exceptions. It differs a little between any two hosts, and QEMU's own stream carries it.
 
 **Wrong guess.** We meant to tell these as we tell the machine type. But a released agent demands each such line of the destination, so no VM could have moved to a released adapter. The new lines start with `=`, which it passes over.
 
-**Tests.** `test_so_is_a_poorer_setting_of_the_cpu` in `tests/test_qemu_machines.py`. From the other side, `test_a_later_model_with_richer_settings_will_do` and `test_an_upgrade_of_qemu_is_no_obstacle`.
+**Tests.** `test_so_is_a_poorer_setting_of_the_cpu` in `tests/qemu/test_qemu_machines.py`. From the other side, `test_a_later_model_with_richer_settings_will_do` and `test_an_upgrade_of_qemu_is_no_obstacle`.

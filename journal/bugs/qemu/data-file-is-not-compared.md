@@ -6,7 +6,7 @@
 
 **Cause.** `storage_of` follows only a node's primary child, which has the tables.
 
-**Fix.** Each other child that holds an image's data is told as a disk of its own, so the same rules judge it. The destination also checks that it can read it. No function of QEMU's lists a node's children, so [the adapter walks them](../../../src/vmm/qemu/block_graph.cc).
+**Fix.** Each other child that holds an image's data is told as a disk of its own, so the same rules judge it. The destination also checks that it can read it. No function of QEMU's lists a node's children, so [the adapter walks them](../../../src/vmm/qemu/disks/block_graph.cc).
 
 **Wrong guess.** We expected a VMDK's extents to have the same bug. They are now compared too, but QEMU migrates no VM that has a VMDK.
 

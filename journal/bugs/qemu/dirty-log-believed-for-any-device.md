@@ -9,7 +9,7 @@ Found by the audit, with `megasas`, and [with the SATA controller](sata-answers-
 
 **Cause.** A device that writes through a pointer of its own has to mark the log itself, and this one never does. The adapter believed the log for any device that it did not refuse.
 
-**Fix.** [A list](../../../src/vmm/qemu/devices.cc) of the devices for which the log is believed. Every device in QEMU's tree of objects is checked against it as the log starts, and a listener gives the log up when another is plugged in.
+**Fix.** [A list](../../../src/vmm/qemu/inspect/devices.cc) of the devices for which the log is believed. Every device in QEMU's tree of objects is checked against it as the log starts, and a listener gives the log up when another is plugged in.
 QEMU's stderr names the device. A list of bad devices, or refusing `megasas`, would have left the next one open.
 
 **How the list was made.** QEMU's calls that write guest memory by address mark the log themselves. So the sources of 7.2 and 10.0 were searched for the calls that hand out a pointer instead. Of the devices on the list, only these use one:

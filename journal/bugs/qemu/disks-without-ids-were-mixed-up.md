@@ -10,4 +10,4 @@ It came with [the comparison of disks](../../decisions/comparing-disks.md), whos
 
 **Fix.** The name of its image stands in.
 
-**Test.** The first in [test_qemu_image_limits.py](../../../tests/test_qemu_image_limits.py).
+**Test.** The first in [test_qemu_image_limits.py](../../../tests/qemu/test_qemu_image_limits.py).

@@ -12,4 +12,4 @@ At first a dry run then said "would move". The adapter now tells `=doubt=`, and 
 
 **Not chosen.** QEMU's `migration_is_blocked()` needs no monitor, but tells only of the latest blocker, which may be the adapter's own. And `=pending=` would have held up moves too, which can begin while the monitor is busy.
 
-**Test.** `tests/test_qemu_obstacles.py`.
+**Test.** `tests/qemu/test_qemu_obstacles.py`.

@@ -8,4 +8,4 @@ Found by the reader of [a test's mend](../tests/dry-run-came-before-a-base-was-r
 
 **Fix.** The description names that base too.
 
-**Test.** `test_nor_of_a_replaced_base_that_is_still_being_compared` in [test_qemu_image_limits.py](../../../tests/test_qemu_image_limits.py).
+**Test.** `test_nor_of_a_replaced_base_that_is_still_being_compared` in [test_qemu_image_limits.py](../../../tests/qemu/test_qemu_image_limits.py).

@@ -13,6 +13,6 @@ The adapter cannot report those blocks at the stop, as it does for SATA, since t
 
 A network filter would see the packets, but not those that are looped back, sent on a link that is down, or cut into segments first.
 
-**Fix.** The card sends only while the guest writes its tail or its control register. [The adapter stands ahead of those writes](../../../src/vmm/qemu/sent_packets.cc), reads the waiting descriptors, and marks their buffers afterwards. If it cannot, the log is not used.
+**Fix.** The card sends only while the guest writes its tail or its control register. [The adapter stands ahead of those writes](../../../src/vmm/qemu/dirty_log/sent_packets.cc), reads the waiting descriptors, and marks their buffers afterwards. If it cannot, the log is not used.
 
 **Test.** `test_the_checksum_that_an_e1000e_fills_in_arrives`, for each way to make the card send.

@@ -14,7 +14,7 @@ The same can meet a source after a cancel. A running domain of libvirt's takes i
 | Let `cont` through | The guest would get errors from that disk for good |
 | Under `pageferry run`, take the disks between the source's promise and the handover, as under libvirt | It cures the destination, but not a source after a cancel |
 
-**Fix.** [The node is revived](../../../src/vmm/qemu/qcow2_revival.cc) before the next try. The adapter opens the same image as a second, inactive node, which writes nothing, and the two trade their drivers and states.
+**Fix.** [The node is revived](../../../src/vmm/qemu/disks/qcow2_revival.cc) before the next try. The adapter opens the same image as a second, inactive node, which writes nothing, and the two trade their drivers and states.
 The first keeps its name, options, locks and users, and has a state that can be closed again. The second is freed as QEMU frees any node without a driver. While the tables cannot be read, the VM waits and is whole. This serves both ends, also under libvirt.
 
 **What failed.** With an I/O thread, QEMU 7.2 aborted as the second node was opened, since it reads the header on the calling thread. QEMU 10 hung once in the same case. The disk now leaves its I/O thread for that moment.

@@ -11,4 +11,4 @@ Other exports are no obstacle. To refuse them all would have kept back VMs that 
 
 **Wrong guess.** `check_movable()` seemed the place. But under libvirt a refusal there may fall back to QEMU's own migration, which would abort.
 
-**Tests.** `test_it_stays_while_an_export_holds_a_persistent_bitmap` in `tests/test_qemu_storage.py`, and its like in `tests/test_libvirt_disks.py`.
+**Tests.** `test_it_stays_while_an_export_holds_a_persistent_bitmap` in `tests/qemu/test_qemu_storage.py`, and its like in `tests/libvirt/test_libvirt_disks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The source counts LUKS as raw, so a destination of the last release accepts it too. QEMU's other writable formats keep their size in a header.
 
-**Test.** `tests/test_encrypted_images.py`.
+**Test.** `tests/qemu/test_encrypted_images.py`.

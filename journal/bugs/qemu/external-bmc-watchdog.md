@@ -8,4 +8,4 @@
 
 **Not chosen.** To allow it a move without postcopy. A VMM cannot tell the agent so, and the device is rare.
 
-**Test.** `tests/test_qemu_obstacles.py`.
+**Test.** `tests/qemu/test_qemu_obstacles.py`.

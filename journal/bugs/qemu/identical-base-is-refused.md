@@ -8,7 +8,7 @@ It came with [the comparison of disks](../../decisions/comparing-disks.md), whos
 
 **Cause.** Images are compared as files, by time, length and samples. Without the time, an update that lies between the samples would pass.
 
-**Fix.** Both parts read the files [without QEMU](../../../src/vmm/qemu/image_digest.cc), and so without its big lock.
+**Fix.** Both parts read the files [without QEMU](../../../src/vmm/qemu/disks/image_digest.cc), and so without its big lock.
 - A source can open both the old file and the new. If all of their data is the same, it tells of the new one. Should that take longer than `migration.pause_timeout`, this move can fail, and the next finds the answer.
 - Two hosts' own bases are compared by [all that a guest would read](base-differs-between-the-samples.md).
 

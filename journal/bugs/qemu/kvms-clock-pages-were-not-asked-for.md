@@ -8,4 +8,4 @@ Found by the tests, once, at a load of 300: `test_kvms_clock_pages_are_fetched_a
 
 **Fix.** It waits for up to 500 ms.
 
-**Test.** That one, in [test_qemu_log.py](../../../tests/test_qemu_log.py), which meets the case only by chance.
+**Test.** That one, in [test_qemu_log.py](../../../tests/qemu/test_qemu_log.py), which meets the case only by chance.

@@ -8,7 +8,7 @@ Found by an independent tester.
 
 **Cause.** The device saves its file as it is loaded, outside the block layer and so without waiting for the handover.
 
-**Fix.** During the load [it has a memfd in that file's place](../../../src/vmm/qemu/firmware_variables.cc), which is copied when the disks are taken.
+**Fix.** During the load [it has a memfd in that file's place](../../../src/vmm/qemu/devices/firmware_variables.cc), which is copied when the disks are taken.
 
 **A second bug, QEMU's own.** After a move, QEMU 10.0 refused to set a variable, for lack of room, and sometimes it crashed in the load, so that the VM stayed. It neither migrates nor clears a variable's digest, which 11.0 mends (b28c3ad1d6).
 The adapter now gives QEMU's description of a variable a step that clears it before the load. The test used to have `malloc()` clear its memory, and now has it spoil that. The digest of an authenticated variable still does not travel before 11.0, as in QEMU's own migration.

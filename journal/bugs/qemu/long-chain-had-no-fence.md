@@ -10,4 +10,4 @@
 
 The revival of an encrypted qcow2 read the id of its secret from the same name. It now reads the node's options.
 
-**Tests.** `tests/test_long_chains.py`, and the long chain in `test_any_qcow2_waits_until_its_tables_can_be_read_again`.
+**Tests.** `tests/qemu/test_long_chains.py`, and the long chain in `test_any_qcow2_waits_until_its_tables_can_be_read_again`.

@@ -10,4 +10,4 @@
 
 **Wrong guess.** It seemed enough for the source to refuse once a name stands for another file. That would pin every VM after an update of the firmware's package, and one whose disk is copied along.
 
-**Tests.** `tests/test_qemu_images.py`, `tests/test_libvirt_disks.py` and `src/base/disk_traits_test.cc`.
+**Tests.** `tests/qemu/test_qemu_images.py`, `tests/libvirt/test_libvirt_disks.py` and `src/base/disk_traits_test.cc`.

@@ -27,4 +27,4 @@
 
 **Not shown.** Block devices were tried only against a model of sysfs, in `src/os/storage_identity_test.cc`. [What cannot be seen](../../decisions/comparing-disks.md) is listed with the design.
 
-**Tests.** `tests/test_other_volumes.py`, and the last tests of a shareable volume in `tests/test_qemu_image_limits.py`.
+**Tests.** `tests/qemu/test_other_volumes.py`, and the last tests of a shareable volume in `tests/qemu/test_qemu_image_limits.py`.

@@ -8,5 +8,5 @@ Found by an independent tester. A domain moved by QEMU's own postcopy, and the s
 
 **Fix.** A `migrate` with `resume` is passed on. QEMU takes it only in a postcopy that was cut, whose stream the fence has admitted already.
 
-**Test.** [test_qemu_own_postcopy.py](../../../tests/test_qemu_own_postcopy.py), on libvirt 9. The lab's libvirt 11 could not be judged: the tester saw its destination's libvirtd die at a resume without pageferry too.
+**Test.** [test_qemu_own_postcopy.py](../../../tests/qemu/test_qemu_own_postcopy.py), on libvirt 9. The lab's libvirt 11 could not be judged: the tester saw its destination's libvirtd die at a resume without pageferry too.
 Our first test resumed as soon as libvirt had noticed the cut, which is before QEMU has.

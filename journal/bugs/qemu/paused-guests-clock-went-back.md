@@ -12,4 +12,4 @@ Found by an independent tester of the connectors.
 
 **Not chosen.** QEMU has a flag that skips the reading, but to set it we would write to a place that nothing describes. The clock's own place is in the device's description of its state.
 
-**Test.** tests/test_qemu_clock.py. No test has a manager.
+**Test.** tests/qemu/test_qemu_clock.py. No test has a manager.

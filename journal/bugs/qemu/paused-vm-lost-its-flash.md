@@ -8,6 +8,6 @@ Found by an independent tester. QEMU's own migration has it too.
 
 **Cause.** QEMU writes a flash that it has loaded only when the VM next starts.
 
-**Fix.** [The adapter writes it](../../../src/vmm/qemu/firmware_variables.cc) as it takes the disks. At first it waited for all of them, and a tester showed that a VM that had `ARRIVED STOPPED` still lost its variables. They no longer wait for another disk.
+**Fix.** [The adapter writes it](../../../src/vmm/qemu/devices/firmware_variables.cc) as it takes the disks. At first it waited for all of them, and a tester showed that a VM that had `ARRIVED STOPPED` still lost its variables. They no longer wait for another disk.
 
 **Test.** `test_a_vm_that_moves_paused_and_never_runs_again_keeps_its_flash`.

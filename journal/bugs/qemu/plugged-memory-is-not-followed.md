@@ -22,4 +22,4 @@ So it is gone. The list of memfds that QEMU's stream has to pass over is made an
 
 **Not ours.** Under TCG, a `device_add` right after an `object-del` hung QEMU 7.2 within 70 tries, with and without pageferry: it waits for a grace period that a busy vCPU never ends. The tests that plug often pause the guest meanwhile.
 
-**Test.** `tests/test_libvirt_dimms.py`.
+**Test.** `tests/libvirt/test_libvirt_dimms.py`.

@@ -37,4 +37,4 @@ After one move, a VM has today's adapter.
 
 **Not compared at first.** The CPU's vendor, its address bits and its clock rate. The first two [now are](cpu-settings-were-not-compared.md).
 
-**Tests.** [test_qemu_machines.py](../../../tests/test_qemu_machines.py), and `traits_test.cc`.
+**Tests.** [test_qemu_machines.py](../../../tests/qemu/test_qemu_machines.py), and `traits_test.cc`.

@@ -15,4 +15,4 @@
 
 A source with the adapter of b1b81e6d still has the bug.
 
-**Tests.** `tests/test_replaced_images.py`.
+**Tests.** `tests/qemu/test_replaced_images.py`.

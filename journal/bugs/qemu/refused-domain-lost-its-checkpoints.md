@@ -12,4 +12,4 @@ To let go of those disks again would be plainer. But QEMU 7.2 can only let go of
 **A destination that is killed.** One that had taken all the disks left its marks too, and it may hold them for long while it waits for its fence. So it now stores the bitmaps as soon as it has tried the disks, and marks them again only when the domain can no longer go back.
 That writes them once more in the blackout of a domain with checkpoints. A kill inside the activation itself still spoils them, as under QEMU's own migration. To mend them at the source was not chosen: a mistake there would make a backup wrong in silence, where QEMU now refuses it.
 
-**Tests.** `test_a_move_waits_for_the_flush_of_the_mark`, which fails on the old code if QEMU is killed. `test_it_keeps_its_checkpoints_if_the_destination_can_take_only_its_first_disk` in `tests/test_libvirt_disks.py`. From the other side, `test_a_bitmap_goes_on_recording_after_a_later_disk_was_busy_for_a_while` in `tests/test_qemu_storage.py`.
+**Tests.** `test_a_move_waits_for_the_flush_of_the_mark`, which fails on the old code if QEMU is killed. `test_it_keeps_its_checkpoints_if_the_destination_can_take_only_its_first_disk` in `tests/libvirt/test_libvirt_disks.py`. From the other side, `test_a_bitmap_goes_on_recording_after_a_later_disk_was_busy_for_a_while` in `tests/qemu/test_qemu_storage.py`.

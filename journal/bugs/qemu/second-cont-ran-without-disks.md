@@ -8,7 +8,7 @@ The same followed a cancel at the source. A second tester showed it under libvir
 **Cause.** QEMU reads a qcow2 anew as it activates it, and drops the node's driver if that fails. The next `bdrv_activate_all()` stops at that node without an error, and `cont` runs the guest. We repeated the activation in four places, and believed its answer.
 The destination's first request since it had opened the image came after the handover, so it was the one that met the dead connection.
 
-**Fix.** [One function](../../../src/vmm/qemu/block_layer.h) takes the disks, and every start after a save or a load goes through it.
+**Fix.** [One function](../../../src/vmm/qemu/disks/block_layer.h) takes the disks, and every start after a save or a load goes through it.
 - It first reads from the storage below each inactive qcow2. An error there does no harm, and has the client connect again. While the read fails, nothing is activated, so the VM waits and is whole.
 - It refuses once a node has lost its driver, and checks afterwards that each drive is active.
 
@@ -23,4 +23,4 @@ A waiting destination makes the same reads of all its images in a dry run, as a 
 
 **Wrong guess.** We expected a read to work as soon as the server was back. After a connection that was refused, QEMU's NBD client waits for a second or more. So the tests wait for that.
 
-**Tests.** The first six of `tests/test_qemu_storage.py`, and the one in `tests/test_libvirt_disks.py` that resets a connection.
+**Tests.** The first six of `tests/qemu/test_qemu_storage.py`, and the one in `tests/libvirt/test_libvirt_disks.py` that resets a connection.

@@ -18,4 +18,4 @@
 
 **Still unseen.** A store through a mapping into a page that is already dirty changes no time. It passes while its writer keeps the mapping.
 
-**Tests.** `tests/test_changed_bases.py`.
+**Tests.** `tests/qemu/test_changed_bases.py`.

@@ -9,7 +9,7 @@ Under `pageferry run` with stderr on a full disk, a held `cont` aborted QEMU.
 
 **Cause.** `fmt::print` throws when its write fails, and nothing caught that on the proxy's thread or on QEMU's main thread.
 
-**Fix.** [safety.h](../../../src/vmm/qemu/safety.h) is now the only way to log, to start a thread and to enter a step. `say` is one `writev`, and allocates nothing.
+**Fix.** [safety.h](../../../src/vmm/qemu/hooks/safety.h) is now the only way to log, to start a thread and to enter a step. `say` is one `writev`, and allocates nothing.
 Every thread of ours, each turn of the proxy and each of libvirt's commands runs under `catching`, so an exception fails one step and libvirt gets an answer.
 
 Catching `bad_alloc` alone would have left a reply unread or a setting half made. So on our threads a failed allocation is repeated, by a new-handler that leaves

@@ -8,4 +8,4 @@
 
 **Fix.** Each disk's size and chain are always compared, in a dry run too.
 
-**Test.** `test_it_stays_if_the_destination_has_waited_through_offline_work` in `tests/test_qemu_images.py`.
+**Test.** `test_it_stays_if_the_destination_has_waited_through_offline_work` in `tests/qemu/test_qemu_images.py`.

@@ -8,7 +8,7 @@ Found by an independent tester.
 
 **Cause.** The watchdog counts the guest's time, which goes on while its vCPUs wait for a page.
 
-**Fix.** From the VM's start at the destination until the move has ended, [the adapter](../../../src/vmm/qemu/watchdogs.cc) keeps putting off the timers of `i6300esb`, `ib700` and q35's own watchdog, by the time that has passed.
+**Fix.** From the VM's start at the destination until the move has ended, [the adapter](../../../src/vmm/qemu/devices/watchdogs.cc) keeps putting off the timers of `i6300esb`, `ib700` and q35's own watchdog, by the time that has passed.
 It does so from a timer on the same clock, which therefore comes first even if QEMU's main thread has itself waited for a page.
 
 **Not chosen.**

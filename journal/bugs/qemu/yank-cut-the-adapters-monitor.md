@@ -8,6 +8,6 @@ Found by reading, and then shown.
 
 **Cause.** The adapter's monitor is a socket like any other, but nothing can connect to it a second time.
 
-**Fix.** [The command passes over it](../../../src/vmm/qemu/yank_guard.cc). To refuse `yank` in the pause would have taken away the way out of a hung NBD connection, and left the time before.
+**Fix.** [The command passes over it](../../../src/vmm/qemu/hooks/yank_guard.cc). To refuse `yank` in the pause would have taken away the way out of a hung NBD connection, and left the time before.
 
 **Test.** `test_a_yank_in_the_pause_spares_the_adapters_monitor`.

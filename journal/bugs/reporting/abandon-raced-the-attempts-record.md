@@ -10,4 +10,4 @@ A whole run of CI failed once on a new machine: `status` still said "retry or ab
 
 **A wrong guess.** We took the window for the record's flush, so that the order could also be lost, and had `abandon` wait for the attempt to leave the roster. The test for that never got to its order: while the flush is held, the status says that it waits for the disk. So the record is always there first, and no wait or new refusal is needed.
 
-**Test.** `test_abandon_shows_at_once_while_the_failed_attempt_is_clearing_up` in [test_second_attempt.py](../../../tests/test_second_attempt.py) holds the attempt's thread in that moment.
+**Test.** `test_abandon_shows_at_once_while_the_failed_attempt_is_clearing_up` in [test_second_attempt.py](../../../tests/handover/test_second_attempt.py) holds the attempt's thread in that moment.

@@ -17,5 +17,5 @@ A peer of an older version tells neither edge, nor does one that has ended the m
 
 **A third.** The check also found a destination's `status` falling from 1215 ms to 409 ms for good. Its agent was killed after the resume, and the next completed before it had heard the source. The ledger now keeps when the VM stopped.
 
-**Tests.** `test_status_has_the_whole_blackout_though_the_next_agent_never_hears_the_source`. `test_both_hosts_count_the_wait_for_a_retry_as_blackout`, `test_both_hosts_count_the_absence_of_the_sources_agent_as_blackout` and `test_explain_says_when_the_source_has_lost_its_steps`, in [test_second_attempt.py](../../../tests/test_second_attempt.py).
-`test_explain_has_the_whole_blackout_though_a_cut_hid_the_pause`, in [test_restarted_destination.py](../../../tests/test_restarted_destination.py), and `Explain.ADestinationWithoutTheSourcesLastStepsStillHasTheWholeBlackout`.
+**Tests.** `test_status_has_the_whole_blackout_though_the_next_agent_never_hears_the_source`. `test_both_hosts_count_the_wait_for_a_retry_as_blackout`, `test_both_hosts_count_the_absence_of_the_sources_agent_as_blackout` and `test_explain_says_when_the_source_has_lost_its_steps`, in [test_second_attempt.py](../../../tests/handover/test_second_attempt.py).
+`test_explain_has_the_whole_blackout_though_a_cut_hid_the_pause`, in [test_restarted_destination.py](../../../tests/handover/test_restarted_destination.py), and `Explain.ADestinationWithoutTheSourcesLastStepsStillHasTheWholeBlackout`.

@@ -23,4 +23,4 @@ A tester also found that a progress which was [not known](progress-falls-on-a-re
 
 **Wrong guess.** We had taken all of it for the work of crashes. Marking the figure as unknown alone would have left most quick moves with none at their destination.
 
-**Tests.** [test_forgotten_figures.py](../../../tests/test_forgotten_figures.py), `Notes.TheFirstStatusOfAPauseSaysWhenTheVmStoppedAndNoOlderOneUndoesThat`, `Explain.GivesNoLengthForABlackoutOfWhichItHasNeitherAllStepsNorBothEdges`.
+**Tests.** [test_forgotten_figures.py](../../../tests/reporting/test_forgotten_figures.py), `Notes.TheFirstStatusOfAPauseSaysWhenTheVmStoppedAndNoOlderOneUndoesThat`, `Explain.GivesNoLengthForABlackoutOfWhichItHasNeitherAllStepsNorBothEdges`.

@@ -24,6 +24,6 @@ We meant to bring the figure in the debrief. But that comes after the ending, wh
 **What else is left,** by reading. The figure of a VM that stays still ends with the migration if the resume fails.
 
 **What the fix brought.** Another tester killed the agent before the VMM's answer. The next agent timed its own, repeated resume, and gave 4,272 ms for a pause of 88. Before the fix it gave 45, which was wrong too. The VMM tells the time of its resume only to the agent that asked. So an agent that finds a resume begun in the ledger, or the move called off by a manager, and no time for it, now says that the figure is not known. The manager's case is by reading, and has no test.
-`test_a_blackout_does_not_count_the_time_that_a_vm_ran_without_its_agent` and the test after it, in [test_gaps_after_restarts.py](../../../tests/test_gaps_after_restarts.py), show it.
+`test_a_blackout_does_not_count_the_time_that_a_vm_ran_without_its_agent` and the test after it, in [test_gaps_after_restarts.py](../../../tests/reporting/test_gaps_after_restarts.py), show it.
 
-**Tests.** [test_whole_blackouts.py](../../../tests/test_whole_blackouts.py).
+**Tests.** [test_whole_blackouts.py](../../../tests/reporting/test_whole_blackouts.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** A try that ended before the pause stands, if this agent has run since the order and so knows of every try. After a restart, [its QEMU has to have told the new agent](adopted-order-was-judged-late.md).
 
-**Tests.** `test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

@@ -12,4 +12,4 @@ Found by an independent tester.
 
 **Failed attempt.** After a success, libvirt 9.0 removes the monitor's socket before it signals QEMU, so QEMU could have told the two exits apart. `strace` showed that 11.3 signals first, and every sound move there became `unknown`.
 
-**Tests.** `test_qemu_has_moved_a_domain_only_if_its_destination_has_confirmed_that` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_qemu_has_moved_a_domain_only_if_its_destination_has_confirmed_that` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

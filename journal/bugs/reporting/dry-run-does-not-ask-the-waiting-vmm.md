@@ -14,4 +14,4 @@ Found by an independent tester. The dry run exits with 0, and the move fails at 
 
 The search did find another way to the false promise. The destination asked its VMM only if the source had sent traits, and a source that cannot read `/proc/cpuinfo` may have none. It now also asks whenever the move would lend pages.
 
-**Tests.** All in `tests/test_dry_run_agrees.py`.
+**Tests.** All in `tests/transfer/test_dry_run_agrees.py`.

@@ -16,4 +16,4 @@ Found by an independent tester of the data path.
 | Read a whole entry of the pagemap | That takes the lock of the VMM's address space, which a VMM can hold |
 | `PF_EXITING` in `/proc/PID/stat` | It tells of one thread, and the agent may not see that pid |
 
-**Tests.** [test_dying_vmm.py](../../../tests/test_dying_vmm.py). It holds the gap open by tracing a thread of the VMM, whose exit is then not reported until the test has waited for it.
+**Tests.** [test_dying_vmm.py](../../../tests/handover/test_dying_vmm.py). It holds the gap open by tracing a thread of the VMM, whose exit is then not reported until the test has waited for it.

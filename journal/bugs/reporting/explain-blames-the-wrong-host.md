@@ -11,4 +11,4 @@ seemed to have been overslept, which is the sign of a stopped agent. All system 
 **Fix.** Both ends record the event as the lane goes down. At the source that also closes the last span with its CPU time, without which a
 thread that slept was called "comparing".
 
-**Test.** [test_planted_delays_by_default.py](../../../tests/test_planted_delays_by_default.py), six moves for each of two stalls. Both cases fail without the fix.
+**Test.** [test_planted_delays_by_default.py](../../../tests/reporting/test_planted_delays_by_default.py), six moves for each of two stalls. Both cases fail without the fix.

@@ -8,4 +8,4 @@ Found by the audit's recorded histories, in about 1 move of 70. After a restart 
 
 **Fix.** It concludes that from having been handed the ledger by a VMM.
 
-**Test.** `test_it_says_that_it_lacks_what_a_restart_has_lost` in [test_explain.py](../../../tests/test_explain.py).
+**Test.** `test_it_says_that_it_lacks_what_a_restart_has_lost` in [test_explain.py](../../../tests/reporting/test_explain.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** It goes to the last try, whoever carried it. `pageferry migrate` follows the order, and not its first try.
 
-**Tests.** `test_a_try_that_has_failed_stays_so_though_its_command_then_moves_the_domain` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_try_that_has_failed_stays_so_though_its_command_then_moves_the_domain` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

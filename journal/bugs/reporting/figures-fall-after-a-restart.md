@@ -10,4 +10,4 @@ Found by [the check of the promises](../../measurements/promises-checked.md), on
 
 **Fix.** The destination's ledger has the count. And both figures are [noted beside the sockets](progress-falls-on-a-retry.md) as they are shown.
 
-**Tests.** [test_forgotten_figures.py](../../../tests/test_forgotten_figures.py).
+**Tests.** [test_forgotten_figures.py](../../../tests/reporting/test_forgotten_figures.py).

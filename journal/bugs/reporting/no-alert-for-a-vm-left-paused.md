@@ -11,4 +11,4 @@ Found by an independent tester, under a real Prometheus: 2 of 2 runs.
 **Three more, known by reading.** The scrape read only the agent's own records, and only QEMU or libvirtd knows that a domain was left paused, or has yet to start after its arrival. Those moves now keep the same series, until the guest has run.
 And `PageferryVmRunsTwice` rested on a counter, which a restart sets back. It now also goes by the records, for as long as this host's copy lives, or for an hour from the move's end.
 
-**Tests.** [test_frozen_alerts.py](../../../tests/test_frozen_alerts.py), and `test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_it`.
+**Tests.** [test_frozen_alerts.py](../../../tests/reporting/test_frozen_alerts.py), and `test_a_vm_that_will_not_resume_is_said_to_be_paused_until_a_cancel_resumes_it`.

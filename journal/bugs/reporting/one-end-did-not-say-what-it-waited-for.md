@@ -8,4 +8,4 @@ Found by stopping either VMM, either agent or the link at each of ten points of 
 
 **Fix.** They have one, after as long as any other wait. A destination whose source stalls just after its hello still takes four times `link.silence` to call it out of reach.
 
-**Test.** `test_both_ends_say_what_a_move_that_stands_still_waits_for` in [test_dead_ends.py](../../../tests/test_dead_ends.py).
+**Test.** `test_both_ends_say_what_a_move_that_stands_still_waits_for` in [test_dead_ends.py](../../../tests/transfer/test_dead_ends.py).

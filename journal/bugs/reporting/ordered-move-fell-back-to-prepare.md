@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** A try that pageferry has carried keeps its phase. An order that only QEMU has tried still shows `prepare` between its tries.
 
-**Tests.** `test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `test_a_cancel_stands_though_the_domain_is_shut_down_before_the_command_exits` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

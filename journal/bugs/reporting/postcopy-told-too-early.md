@@ -12,6 +12,6 @@ or saved, and once paused it could not be resumed. The guide had an operator edi
 **Fix.** The offer is "completed", which sends libvirt on to the destination just as well. "postcopy-active" comes only when the destination has said that it owns the VM,
 since until then it may still refuse it. The referee no longer repairs a postcopy, so such a domain fails the run.
 
-**Test.** The four under "An offer with postcopy that comes to nothing" in `tests/test_libvirt_handover.py`, and `Leaving.LibvirtHearsOfPostcopyOnlyWhenTheVmCannotComeBack`.
+**Test.** The four under "An offer with postcopy that comes to nothing" in `tests/libvirt/test_libvirt_handover.py`, and `Leaving.LibvirtHearsOfPostcopyOnlyWhenTheVmCannotComeBack`.
 
 **Wrong guess.** [We had concluded](../../measurements/libvirt-evidence.md) that nothing we could say on the monitor ends that job. That is true only once the word has been said.

@@ -12,4 +12,4 @@ Found by two independent testers. The guest powers off, or QEMU is told to quit,
 
 **Not chosen.** A message. The last release's agent hangs up on one that it does not know, and the core may learn of the exit before a message has been read.
 
-**Tests.** `test_a_shutdown_just_before_the_move_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/test_shutdowns_and_throttles.py).
+**Tests.** `test_a_shutdown_just_before_the_move_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/service/test_shutdowns_and_throttles.py).

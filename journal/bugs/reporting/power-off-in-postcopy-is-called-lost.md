@@ -12,4 +12,4 @@ Found by reading, and shown by an independent tester. The guest turned itself of
 
 If the destination's agent is down at that exit, the ledger goes with the VMM. Both hosts then wait for `abandon`, as after a crash. A tester of this fix saw that once. In one of that tester's four runs under `--persistent --undefinesource`, the domain stayed defined on both hosts. That was not looked into.
 
-**Tests.** `test_a_shutdown_before_the_save_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/test_shutdowns_and_throttles.py).
+**Tests.** `test_a_shutdown_before_the_save_is_no_loss` and the two after it, in [test_shutdowns_and_throttles.py](../../../tests/service/test_shutdowns_and_throttles.py).

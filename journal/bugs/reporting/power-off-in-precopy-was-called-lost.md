@@ -15,4 +15,4 @@ Found by trying what tenants do during a drain. A guest that powered off in prec
 
 **What stays.** A shutdown [before the move](power-off-before-a-move-was-called-lost.md) or [from the pause on](power-off-in-postcopy-is-called-lost.md) was mended later. If the agent is down as the VM is shut down, the ledger goes with the VMM, and the move waits for `abandon` as it does after a crash. We had guessed that a keeper would bring it, but one counts only from the pause. A QEMU that was started under 7d03e6b5 notes nothing.
 
-**Tests.** `test_a_power_off_in_precopy_is_no_loss` and the three after it, in [test_run_state.py](../../../tests/test_run_state.py).
+**Tests.** `test_a_power_off_in_precopy_is_no_loss` and the three after it, in [test_run_state.py](../../../tests/qemu/test_run_state.py).

@@ -13,4 +13,4 @@ A QEMU whose writable images are all on ext4, XFS, Btrfs or tmpfs, with no fence
 
 **What is left.** A VMM other than QEMU, or a local file system of another type, gets no such warning.
 
-**Test.** [test_fence_reasons.py](../../../tests/test_fence_reasons.py).
+**Test.** [test_fence_reasons.py](../../../tests/fence/test_fence_reasons.py).

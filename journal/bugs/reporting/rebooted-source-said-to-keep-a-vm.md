@@ -10,4 +10,4 @@ Found by an independent tester of `retry`. The source had lost the kept VM with 
 
 **A bug that the test found.** A keeper took its locks only once it ran. If it was slow to start and its agent died, the next agent took it for gone: it asked, allowed `abandon`, and would have allowed a reboot. The agent now takes those locks for it, and knows such a process by its command line.
 
-**Tests.** `test_a_destination_stops_waiting_for_a_source_that_has_rebooted` and `test_but_not_for_one_whose_keeper_is_only_slow_to_start` in [test_last_word.py](../../../tests/test_last_word.py).
+**Tests.** `test_a_destination_stops_waiting_for_a_source_that_has_rebooted` and `test_but_not_for_one_whose_keeper_is_only_slow_to_start` in [test_last_word.py](../../../tests/handover/test_last_word.py).

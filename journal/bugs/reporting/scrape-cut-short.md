@@ -8,4 +8,4 @@ Found by the audit. Over a link with any delay, the metrics' answer ended in a r
 
 **Fix.** A connection that gets an answer is closed gracefully.
 
-**Test.** `test_a_scrape_from_another_machine_arrives_whole` in [test_true_answers.py](../../../tests/test_true_answers.py).
+**Test.** `test_a_scrape_from_another_machine_arrives_whole` in [test_true_answers.py](../../../tests/reporting/test_true_answers.py).

@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** The same as there. The order stays open while QEMU tells of its move, and is `unknown` if nobody can say how that ended.
 
-**Tests.** `DomainFate.AnOrderDoesNotWaitForALibvirtdThatRefusesButDoesForQemu`, `OrderedMoves.AreNotSaidToFailIfLibvirtdCannotBeAsked`, and `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` in [test_domain_fates.py](../../../tests/test_domain_fates.py).
+**Tests.** `DomainFate.AnOrderDoesNotWaitForALibvirtdThatRefusesButDoesForQemu`, `OrderedMoves.AreNotSaidToFailIfLibvirtdCannotBeAsked`, and `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py).

@@ -10,4 +10,4 @@ Found by an independent tester of bad input.
 
 **Fix.** Version 8 is deleted, and with it every such search. The planner likewise no longer reads what a move waits for. That also ends moves to a destination of 7d03e6b5, which compared no CPUs.
 
-**Test.** [test_texts_of_vmms.py](../../../tests/test_texts_of_vmms.py).
+**Test.** [test_texts_of_vmms.py](../../../tests/security/test_texts_of_vmms.py).

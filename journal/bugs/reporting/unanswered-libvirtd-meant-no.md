@@ -14,4 +14,4 @@ Found by an independent tester.
 
 **Its cost.** Such a QEMU tells nothing, and libvirtd shows the same state as after any other failure. So a drain whose first try was merely refused stops with "may have been lost", where it would have tried again. That is far more common than the bug, and this cure was once undone for it. It came back because `failed` was a wrong answer, and the only other cure, to refuse all such domains, stops every drain that has one. The destination cannot be asked instead, since it is out of reach in both cases.
 
-**Tests.** `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` and `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` in [test_domain_fates.py](../../../tests/test_domain_fates.py). `DomainFate.*`.
+**Tests.** `test_an_order_stays_open_while_libvirt_moves_the_domain_without_its_command` and `test_a_drain_tells_of_a_domain_that_qemus_own_postcopy_has_lost` in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py). `DomainFate.*`.

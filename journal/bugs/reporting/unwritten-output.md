@@ -8,4 +8,4 @@ Found by the audit, with `report -o -` onto a full disk.
 
 **Fix.** A command that would have succeeded exits with 1, and says that it ran.
 
-**Test.** `test_output_that_could_not_be_written_is_an_error` in [test_true_answers.py](../../../tests/test_true_answers.py).
+**Test.** `test_output_that_could_not_be_written_is_an_error` in [test_true_answers.py](../../../tests/reporting/test_true_answers.py).

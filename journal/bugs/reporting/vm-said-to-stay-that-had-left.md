@@ -8,4 +8,4 @@ Found by an independent tester of the core. One move was cancelled, and the next
 
 **Fix.** The name stands for a migration that left the VM here only while the VM is here. For a domain, `status` already said that it has gone since, and `cancel` is now refused.
 
-**Test.** `test_no_vm_is_said_to_stay_that_has_left_unrecorded` in [test_orders.py](../../../tests/test_orders.py).
+**Test.** `test_no_vm_is_said_to_stay_that_has_left_unrecorded` in [test_orders.py](../../../tests/handover/test_orders.py).

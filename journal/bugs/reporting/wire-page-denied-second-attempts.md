@@ -8,4 +8,4 @@ Found by a review of the design. `docs/wire.md` ended its part on second attempt
 
 **Fix.** The page says that they hold there too, as [vmm.md](../../../docs/vmm.md#under-a-manager) did already.
 
-**Test.** [test_libvirt_second_attempt.py](../../../tests/test_libvirt_second_attempt.py) shows the behaviour.
+**Test.** [test_libvirt_second_attempt.py](../../../tests/libvirt/test_libvirt_second_attempt.py) shows the behaviour.

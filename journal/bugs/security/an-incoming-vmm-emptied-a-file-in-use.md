@@ -13,4 +13,4 @@ The kernel cannot tell two VMs apart that are given the very same open file, and
 **Failed attempt.** The first cure used only locks on ranges, and went without one where the VMM's own `lockf()` was in the way. A second tester killed such a VMM, whose lock died with it, and got the wrong bytes again. That cure also kept a VMM from calling `lockf()` after attaching.
 The second let go of the `flock()` after probing a file that is larger than its VM, and so undid the lock of QEMU's adapter. Its locks on ranges were shared too, so that a VM could still boot in such a file. A third tester found both.
 
-**Test.** [test_named_files.py](../../../tests/test_named_files.py), with the old VMM alive and dead and with locks of its own, and a VM that comes back into its old file as the control.
+**Test.** [test_named_files.py](../../../tests/service/test_named_files.py), with the old VMM alive and dead and with locks of its own, and a VM that comes back into its old file as the control.

@@ -8,4 +8,4 @@ Found by the audit. A ClientHello that announced early data, and then empty reco
 
 **Fix.** Records are counted, and a connection ends after 64 that bring no data.
 
-**Test.** `test_a_stranger_that_sends_empty_records_stops_no_migration` in [test_hostile_strangers.py](../../../tests/test_hostile_strangers.py).
+**Test.** `test_a_stranger_that_sends_empty_records_stops_no_migration` in [test_hostile_strangers.py](../../../tests/security/test_hostile_strangers.py).

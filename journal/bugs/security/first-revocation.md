@@ -8,4 +8,4 @@ Found by the audit. After `certs revoke`, an operator named the list as `tls.crl
 
 **Fix.** Both read the configuration anew, and take the names of all TLS files from it, also those for etcd.
 
-**Test.** The two tests of a first revocation in [test_trust.py](../../../tests/test_trust.py).
+**Test.** The two tests of a first revocation in [test_trust.py](../../../tests/security/test_trust.py).

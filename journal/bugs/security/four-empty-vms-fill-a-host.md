@@ -15,4 +15,4 @@ A VMM with a ledger is held to its tenant's bound too, since one with a manager 
 
 **Failed attempt.** The first cure counted what small tenants held against the large ones. A tester pointed out that a running VM could then be refused after a restart, if it attached last.
 
-**Test.** Those in [test_many_names.py](../../../tests/test_many_names.py). The bounds on regions and on VMMs with ledgers have no test of their own.
+**Test.** Those in [test_many_names.py](../../../tests/security/test_many_names.py). The bounds on regions and on VMMs with ledgers have no test of their own.

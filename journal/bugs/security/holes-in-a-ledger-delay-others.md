@@ -17,7 +17,7 @@ The kernel gives a collapse up as soon as it sees that something holds one of th
 We tried that 11 times, with a VMM that collapsed before, during and after a restart. It succeeded each time, and was itself admitted up to 7 s late. No other VM was held up: their slowest faults took the 0.6 to 0.8 s of the restart, and 48 ms at most afterwards.
 The whole cure is to touch no page of a VMM's under the shared lock: each write would be logged, and made in order after the lock is let go. That changes all that must survive a kill, and was not tried. A seal against writing would also have stopped the next agent's mapping, and an older agent could not map a descriptor that can only be read.
 
-**Tests.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` and `test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed`, in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
+**Tests.** `test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults` and `test_no_vmm_can_punch_its_ledger_and_yet_its_fingerprints_are_freed`, in [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py).
 A ledger can no longer be opened anew for writing through `/proc`, so tests that act as its VMM now borrow that VMM's own descriptor.
 `test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults` failed in about half of its runs, so `test_the_kernel_refuses_to_collapse_a_ledger` asks the kernel itself.
 

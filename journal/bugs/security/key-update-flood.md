@@ -6,4 +6,4 @@ Found by the audit. Any host of the CA could send TLS key updates in place of a 
 
 **Cause and fix** are those of [the empty records](empty-tls-records.md). Data earns further key updates, but none can be saved up: with the audit's trial patch, a terabyte would have bought millions in a row.
 
-**Test.** `test_a_peer_that_floods_key_updates_stops_no_other_migration` in [test_hostile_strangers.py](../../../tests/test_hostile_strangers.py).
+**Test.** `test_a_peer_that_floods_key_updates_stops_no_other_migration` in [test_hostile_strangers.py](../../../tests/security/test_hostile_strangers.py).

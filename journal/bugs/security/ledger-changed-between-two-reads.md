@@ -8,4 +8,4 @@ Found by the audit: `check failed: !full()` at the source, within three moves.
 
 **Fix.** The piece that was taken is what counts, and is put back if it is too large. The bitmaps are still read from shared memory. A private copy would rule the whole class out, and was not tried.
 
-**Test.** `test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent` in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
+**Test.** `test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent` in [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py).

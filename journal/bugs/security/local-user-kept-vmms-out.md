@@ -8,4 +8,4 @@ Found by the audit. A user on no list filled the socket's backlog, or passed a s
 
 **Fix.** Both sockets get an ACL of the listed users and root. A refusal costs no sleep, and its close does not wait.
 
-**Test.** `test_a_local_user_cannot_keep_a_vm_in_postcopy_from_its_agent` in [test_hostile_strangers.py](../../../tests/test_hostile_strangers.py). `UnixListener.AdmitsOnlyListedUsers` now also expects that a stranger cannot connect.
+**Test.** `test_a_local_user_cannot_keep_a_vm_in_postcopy_from_its_agent` in [test_hostile_strangers.py](../../../tests/security/test_hostile_strangers.py). `UnixListener.AdmitsOnlyListedUsers` now also expects that a stranger cannot connect.

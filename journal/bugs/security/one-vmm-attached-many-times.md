@@ -8,4 +8,4 @@ Found by the audit. With files that were all holes a tenant filled the agent's a
 
 **Fix.** Those bounds hold in any state. They also keep one tenant far from `vm.max_map_count`. Memory is [no longer mapped](refused-vmms-took-address-space.md) to judge a VMM.
 
-**Test.** The three tests of many attachments in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
+**Test.** The three tests of many attachments in [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py).

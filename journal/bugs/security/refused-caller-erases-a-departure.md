@@ -10,4 +10,4 @@ Found by an independent tester.
 
 **Fix.** [The one guard of boots](../../decisions/one-boot-guard.md) is asked only after authentication.
 
-**Test.** `test_no_boot_of_a_vm_whose_name_a_stranger_has_claimed` in [test_forgotten_departures.py](../../../tests/test_forgotten_departures.py) fails on 17adea34.
+**Test.** `test_no_boot_of_a_vm_whose_name_a_stranger_has_claimed` in [test_forgotten_departures.py](../../../tests/boot_guard/test_forgotten_departures.py) fails on 17adea34.

@@ -8,4 +8,4 @@ Found by going through what the threat model did not defend. Six processes that 
 
 **Fix.** Memory is mapped as the VMM is admitted, under the lock that keeps the bounds. No more of a ledger is mapped than any could need. Under the same flood the peak was what had been admitted, and no mapping failed.
 
-**Test.** `test_a_vmm_that_is_turned_away_takes_no_address_space_meanwhile` in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
+**Test.** `test_a_vmm_that_is_turned_away_takes_no_address_space_meanwhile` in [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py).

@@ -10,4 +10,4 @@ A host was given a new certificate while a VM was in postcopy to it. A second mo
 
 **Fix.** Each migration notes the certificates of its own lanes, and a reload asks it. A lane is noted first and then checked, so one that straddles the reload is seen by one of the two.
 
-**Test.** `test_a_revocation_spares_the_moves_that_a_host_makes_with_its_new_certificate` in [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py). `test_a_revocation_before_the_handover_fails_the_move` is its control.
+**Test.** `test_a_revocation_spares_the_moves_that_a_host_makes_with_its_new_certificate` in [test_shutdown_and_reload.py](../../../tests/service/test_shutdown_and_reload.py). `test_a_revocation_before_the_handover_fails_the_move` is its control.

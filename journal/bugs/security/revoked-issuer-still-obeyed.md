@@ -10,4 +10,4 @@ Found by an independent tester. With a PKI of the site's own, an intermediate CA
 
 **A gap in the first fix**, found by the next tester: a resumed TLS session shows no chain, and was let through. The cure of that looked only at the chain that it had built, and the same tester slipped a forged twin of the revoked CA into that.
 
-**Tests.** [test_revoked_issuers.py](../../../tests/test_revoked_issuers.py).
+**Tests.** [test_revoked_issuers.py](../../../tests/fleet/test_revoked_issuers.py).

@@ -17,4 +17,4 @@ Zeros that arrive during such a shortage are written, and do not become holes.
 **What is left.** The child shares the agent's memory, so one that outlives it keeps what that agent had mapped until the VMM lets go. An agent that waits for a child stops only when it is killed.
 Without `cachestat()` the agent seeks as before. And a VMM that serves a file system of its own can hold the lock on its address space, which the calls of a userfaultfd take. That was not tried, and only a process for each VM would cure it. Pages in swap were not tried either.
 
-**Test.** In [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py): `test_a_vmm_that_holds_its_files_lock_cannot_keep_the_agent_from_restarting`, `test_no_call_that_waits_for_a_vmms_lock_keeps_the_agent_alive` and `test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_since`.
+**Test.** In [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py): `test_a_vmm_that_holds_its_files_lock_cannot_keep_the_agent_from_restarting`, `test_no_call_that_waits_for_a_vmms_lock_keeps_the_agent_alive` and `test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_since`.

@@ -8,4 +8,4 @@ Found by the audit. The agent was killed in postcopy while a listed user was unk
 
 **Fix.** systemd always tries again, also for the planner, and starts the agent after `nss-user-lookup.target`. Skipping the user was considered: if it is that of the VMMs, they would be shut out until the next restart.
 
-**Test.** The claim `the_agent_comes_back_after_a_user_could_not_be_looked_up` of `./dev package --try`. [test_packaging.py](../../../tests/test_packaging.py) checks the units' text.
+**Test.** The claim `the_agent_comes_back_after_a_user_could_not_be_looked_up` of `./dev package --try`. [test_packaging.py](../../../tests/service/test_packaging.py) checks the units' text.

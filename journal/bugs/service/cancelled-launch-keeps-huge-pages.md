@@ -11,4 +11,4 @@ A move that ended after it had claimed a VMM, and before it had allocated all pa
 
 **A failed attempt.** The first cure discarded all memory of such a VMM, unless another attached VMM had its file. The library [locks the file](../security/an-incoming-vmm-emptied-a-file-in-use.md), but two VMMs with the very same open file pass that lock. A reader of the change saw that the other may not be attached.
 
-**Tests.** `test_a_cancel_during_the_launch_frees_a_named_files_huge_pages`, and the two after it in [test_launched.py](../../../tests/test_launched.py).
+**Tests.** `test_a_cancel_during_the_launch_frees_a_named_files_huge_pages`, and the two after it in [test_launched.py](../../../tests/handover/test_launched.py).

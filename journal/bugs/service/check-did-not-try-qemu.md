@@ -16,4 +16,4 @@
 
 **Left.** The trial loads nothing, and runs as the caller and outside libvirt's sandbox.
 
-**Tests.** [test_check_qemu.py](../../../tests/test_check_qemu.py), on copies of QEMU in which an export is misspelt.
+**Tests.** [test_check_qemu.py](../../../tests/qemu/test_check_qemu.py), on copies of QEMU in which an export is misspelt.

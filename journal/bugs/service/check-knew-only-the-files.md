@@ -24,4 +24,4 @@ It also warns if the agent may run on cores that Nova has dedicated since `adopt
 
 **Domains that cannot move.** On an adopted host with a plain flavour or vhost-user, `check` said "ready" and counted those domains as attached, and only the JSON of `list --vms` had the reason. Both now name each domain with what its QEMU has told. That is a problem, unless the domain needs only `--tls` and libvirt may have certificates for it. To make that a problem too would fail `check` for ever on a sound host with Nova's native TLS.
 
-**Tests.** [test_check.py](../../../tests/test_check.py), and `test_check_names_a_domain_whose_move_would_be_refused`.
+**Tests.** [test_check.py](../../../tests/service/test_check.py), and `test_check_names_a_domain_whose_move_would_be_refused`.

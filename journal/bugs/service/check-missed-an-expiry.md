@@ -8,4 +8,4 @@ Found by the audit, with a host's file that held its chain.
 
 **Fix.** It takes the earliest in the chain that peers verify, as the metric does.
 
-**Test.** `test_check_warns_of_a_certificate_that_expires_before_its_chain` in [test_true_answers.py](../../../tests/test_true_answers.py).
+**Test.** `test_check_warns_of_a_certificate_that_expires_before_its_chain` in [test_true_answers.py](../../../tests/reporting/test_true_answers.py).

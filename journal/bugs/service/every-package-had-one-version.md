@@ -8,5 +8,5 @@ The package 0.1.0+1010 said 0.1.0 in `--version`, its log and `pageferry_build_i
 
 **Fix.** The package's build passes its version to CMake. Asking git in every build was the other way, but each commit would then link every daemon and its tests anew.
 
-**Test.** The package's build fails unless each program says that package's version. In [test_metrics.py](../../../tests/test_metrics.py),
+**Test.** The package's build fails unless each program says that package's version. In [test_metrics.py](../../../tests/reporting/test_metrics.py),
 `test_every_program_and_the_metrics_give_the_version_that_the_build_was_given`.

@@ -10,4 +10,4 @@ Found by trying ordinary set-ups.
 
 **Fix.** `find_listener` takes the first address that accepts a connection. `names_for` also gives the aliases, and the short name if that leads to the same address.
 
-**Tests.** `tests/test_host_names.py`.
+**Tests.** `tests/service/test_host_names.py`.

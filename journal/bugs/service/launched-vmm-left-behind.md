@@ -10,4 +10,4 @@ Found by the audit, and by `./dev chaos qemu` in 5 of 22 runs. The VMM attached 
 
 **Failed attempt.** At first only the agent's memory had the launches, so a VMM that a daemon started across a restart waited as before. And the VMM of the packaged launcher was never known at all: it does not descend from `systemctl`, and is told no source. It is now known by its unit.
 
-**Test.** tests/test_launched.py. The unit is acted out by a preloaded library, not by systemd.
+**Test.** tests/handover/test_launched.py. The unit is acted out by a preloaded library, not by systemd.

@@ -9,4 +9,4 @@ Found by the audit. A VMM queued a TCP socket with unsent bytes and `SO_LINGER` 
 **Fix.** While the agent reads from a VMM or closes its connection, a timer keeps signalling that thread, which ends a linger. A message that carries a socket is refused there and then.
 Closing outside the lock would have left the places taken, and clearing `SO_LINGER` first is a race that the VMM can win.
 
-**Test.** The two tests with lingering sockets in [test_hostile_tenant.py](../../../tests/test_hostile_tenant.py).
+**Test.** The two tests with lingering sockets in [test_hostile_tenant.py](../../../tests/security/test_hostile_tenant.py).

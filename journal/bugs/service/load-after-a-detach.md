@@ -8,4 +8,4 @@ Found by an independent tester. The fence's storage was slow just before the loa
 
 **Fix.** It looks again afterwards. `pause` and `save` did so already.
 
-**Test.** `test_a_vmm_that_has_detached_is_given_nothing_to_load` in [test_killed_at_the_fence.py](../../../tests/test_killed_at_the_fence.py).
+**Test.** `test_a_vmm_that_has_detached_is_given_nothing_to_load` in [test_killed_at_the_fence.py](../../../tests/fence/test_killed_at_the_fence.py).

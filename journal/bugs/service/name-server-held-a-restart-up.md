@@ -10,4 +10,4 @@ Suspected by the audit, which saw SIGTERM take 4.8 s twice, and reproduced with 
 
 **Fix.** Each look-up runs on a thread that a stopping agent leaves behind. A manager's order that is cut short so is not refused, and the next agent obeys it.
 
-**Test.** tests/test_slow_names.py.
+**Test.** tests/service/test_slow_names.py.

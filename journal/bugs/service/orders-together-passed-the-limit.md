@@ -8,4 +8,4 @@ Found by an independent tester: 48 of 48 calls at once began their moves.
 
 **Fix.** They are counted again under it.
 
-**Test.** [test_many_orders.py](../../../tests/test_many_orders.py).
+**Test.** [test_many_orders.py](../../../tests/service/test_many_orders.py).

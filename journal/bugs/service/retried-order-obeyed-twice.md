@@ -10,7 +10,7 @@ Suspected by an independent tester of the operator's side, by reading.
 
 **Fix.** They bear one number, and the intent notes it.
 
-**Tests.** `test_an_uncordon_whose_answer_was_lost_ends_no_later_cordon`, and [test_fleet_retries.py](../../../tests/test_fleet_retries.py).
+**Tests.** `test_an_uncordon_whose_answer_was_lost_ends_no_later_cordon`, and [test_fleet_retries.py](../../../tests/fleet/test_fleet_retries.py).
 
 **Failed attempt.** At first only `uncordon`, `rollout start` and `resume` were noted. An independent tester of the operator's side then had `accept-intent` lift a second stop, `drain` and `uncordon --forget` end a later cordon, and `rollout abort` end the next rollout.
 A `resume` whose refusal was lost went on over the lost VM that it was to tell of, and a `rollout start` watched the rollout that had replaced its own. Now every order is noted, a refusal is logged and repeated, and the watch goes by the name that it was given.

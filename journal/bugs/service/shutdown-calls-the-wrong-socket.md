@@ -12,4 +12,4 @@ The configuration named another API socket with a quoted key, `"api_socket" = ..
 
 **Failed attempt.** A better pattern still misread escapes, a quote within the path, a string in triple quotes, and an inline table with `#` in an earlier value.
 
-**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` and the next, in [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py).
+**Test.** `test_a_shutdown_finds_the_agent_however_its_socket_is_written` and the next, in [test_shutdown_and_reload.py](../../../tests/service/test_shutdown_and_reload.py).

@@ -10,4 +10,4 @@ The source's agent was dead as its host shut down in postcopy, and its key was a
 
 **Fix.** It starts agents for as long as a VMM holds a ledger.
 
-**Test.** `test_a_shutdown_waits_for_postcopy_though_no_agent_can_start_for_a_while` in [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py).
+**Test.** `test_a_shutdown_waits_for_postcopy_though_no_agent_can_start_for_a_while` in [test_shutdown_and_reload.py](../../../tests/service/test_shutdown_and_reload.py).

@@ -30,4 +30,4 @@ sshd stays up meanwhile, so that root has a way out, which we tried too. The scr
 
 At first a move that libvirt calls `post-copy failed` got 25 minutes too, until a second reader saw that any cut is called so. Such a domain now holds the host up until it is resumed or destroyed.
 
-**Test.** [test_shutdown_and_reload.py](../../../tests/test_shutdown_and_reload.py) has the timeouts, as far as the script goes, and two real libvirtds. The tests of a shutdown in [test_packaging.py](../../../tests/test_packaging.py) run the script on real agents. A claim of `./dev package --try` powers a host off under systemd.
+**Test.** [test_shutdown_and_reload.py](../../../tests/service/test_shutdown_and_reload.py) has the timeouts, as far as the script goes, and two real libvirtds. The tests of a shutdown in [test_packaging.py](../../../tests/service/test_packaging.py) run the script on real agents. A claim of `./dev package --try` powers a host off under systemd.

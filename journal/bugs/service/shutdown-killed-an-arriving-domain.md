@@ -10,4 +10,4 @@ Found by an independent tester of the packages.
 
 **Fix.** `pageferry-shutdown.service` wants the target. The package for libvirt starts it too, since our unit may have started before libvirt was installed. The unit is also ordered after polkit, without which libvirtd turns the agent away.
 
-**Tests.** `test_a_shutdown_waits_before_domains_or_polkit_are_stopped_also_without_libvirt_guests` in [test_packaging.py](../../../tests/test_packaging.py) has systemd work out the order. `./dev package --try` turns a real host off in postcopy.
+**Tests.** `test_a_shutdown_waits_before_domains_or_polkit_are_stopped_also_without_libvirt_guests` in [test_packaging.py](../../../tests/service/test_packaging.py) has systemd work out the order. `./dev package --try` turns a real host off in postcopy.

@@ -18,4 +18,4 @@ Found by an independent tester, who set hosts up as a site would. No VM was harm
 **Not chosen.** To trust an issuing CA alone, by OpenSSL's partial chains. gRPC verifies the fleet's connections by itself, and would have to be shown to agree.
 To split `"host-a, host-b"` for the user: `sources` decides who may send VMs, and a guess there should not widen it.
 
-**Tests.** [test_site_setups.py](../../../tests/test_site_setups.py).
+**Tests.** [test_site_setups.py](../../../tests/service/test_site_setups.py).

@@ -8,4 +8,4 @@ Found by the audit. The sixth move within ten seconds failed with "the launcher 
 
 **Fix.** It has none.
 
-**Test.** The claim `a_vm_can_move_after_many_cancels` of `./dev package --try`. [test_packaging.py](../../../tests/test_packaging.py) checks the unit's text.
+**Test.** The claim `a_vm_can_move_after_many_cancels` of `./dev package --try`. [test_packaging.py](../../../tests/service/test_packaging.py) checks the unit's text.

@@ -8,4 +8,4 @@ Found by an independent tester of what operators do. With the agent down in post
 
 **Fix.** Without an answer it looks whether any process holds a ledger. With one, it also counts moves whose VMM is not attached.
 
-**Test.** `test_a_package_with_other_ledgers_is_not_installed_during_a_migration` in [test_packaging.py](../../../tests/test_packaging.py).
+**Test.** `test_a_package_with_other_ledgers_is_not_installed_during_a_migration` in [test_packaging.py](../../../tests/service/test_packaging.py).

@@ -9,4 +9,4 @@ Found by an independent tester. apt exited with 0, and the host's new domains th
 **Fix.** The adapter takes a later agent. The last release's adapter cannot be changed, so the agent `Provides` that release's version of itself. The sample lies in `/usr/share`, and is copied once.
 Telling users to pass `--force-confold` would have left the default broken, and restoring the old sample would have kept a comment that is no longer true.
 
-**Tests.** [test_package_upgrades.py](../../../tests/test_package_upgrades.py). Its first test also fails if `lab/RELEASE` moves on without that `Provides`.
+**Tests.** [test_package_upgrades.py](../../../tests/service/test_package_upgrades.py). Its first test also fails if `lab/RELEASE` moves on without that `Provides`.

@@ -10,4 +10,4 @@ Found while replaying the seed of [another bug](../ownership/stalled-vmm-revived
 
 An independent reviewer agreed that the checker had been wrong, but found the first cure less strict: an agent that took 20 s to start, or to list its VMs, was excused too. Those two times are now bounded, as that reviewer advised.
 
-**Test.** `test_but_not_if_an_agent_was_slow_to_start` and `test_a_handover_may_time_out_only_if_faults_have_left_it_no_time` in [test_chaos.py](../../../tests/test_chaos.py).
+**Test.** `test_but_not_if_an_agent_was_slow_to_start` and `test_a_handover_may_time_out_only_if_faults_have_left_it_no_time` in [test_chaos.py](../../../tests/lab/test_chaos.py).

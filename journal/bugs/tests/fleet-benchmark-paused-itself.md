@@ -8,4 +8,4 @@
 
 **Fix.** They number their VMMs as real agents do. The two ends of a move also gave it different ids, from counters of their own, so that unrelated moves shared one. A cell now has one counter.
 
-**Test.** [test_fleet_bench.py](../../../tests/test_fleet_bench.py) rolls through 100 hosts with all three failovers. Whether an order is void in a given run is a matter of timing, so it guards the benchmark as a whole, and does not fail every time without this cure.
+**Test.** [test_fleet_bench.py](../../../tests/fleet/test_fleet_bench.py) rolls through 100 hosts with all three failovers. Whether an order is void in a given run is a matter of timing, so it guards the benchmark as a whole, and does not fail every time without this cure.

@@ -23,4 +23,4 @@ Found by reading. Testers who aimed found dozens of such bugs in 17adea34, on wh
 **What is left.** The chaos of libvirt and of the fleet troubles no storage, and the fleet's powers no guest off. Their histories and QEMU's draw none of this. No power-off in chaos meets a killed agent. A move whose VM is booted elsewhere is judged only for a second run.
 CI plays one short history, with no other faults, since that judge raised three false alarms in about 420 moves with all faults. No random check draws an upgrade or a hostile user.
 
-**Tests.** `test_random_faults_break_no_promise` and [test_histories.py](../../../tests/test_histories.py).
+**Tests.** `test_random_faults_break_no_promise` and [test_histories.py](../../../tests/lab/test_histories.py).

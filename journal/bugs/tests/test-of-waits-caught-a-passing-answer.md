@@ -6,4 +6,4 @@ Found by a run of the whole suite, in which `test_both_ends_say_what_a_move_that
 
 **Cause.** At two of its points the test also withheld memory, so the move had two reasons to stand still. A trace of the answers showed the source naming the load from 4.95 s on, and the missing acknowledgement from 6.25 s on, for good. Both are true. How long the first lasts depends on when the source looks for acknowledgements, and by reading it can be milliseconds. The failed run did not record its answers.
 
-**Fix.** The [test](../../../tests/test_dead_ends.py) lets the memory through, so that only the wait which it names is left. It now also asks that the answer lasts.
+**Fix.** The [test](../../../tests/transfer/test_dead_ends.py) lets the memory through, so that only the wait which it names is left. It now also asks that the answer lasts.

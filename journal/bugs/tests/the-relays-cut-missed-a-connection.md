@@ -8,4 +8,4 @@ Found by CI under ThreadSanitizer, once. `test_a_preparing_destination_confirms_
 
 **Fix.** The cut is made on the relay's own thread, after such a connection has begun. No test's assertions or timing changed.
 
-**Test.** That one, in [test_orders.py](../../../tests/test_orders.py), which meets the race only by chance.
+**Test.** That one, in [test_orders.py](../../../tests/handover/test_orders.py), which meets the race only by chance.

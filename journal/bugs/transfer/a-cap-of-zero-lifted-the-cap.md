@@ -8,4 +8,4 @@ Found by an independent tester of the operator's tools. Whoever wanted to stop a
 
 **Fix.** The command refuses it, also for `migrate --max-rate`.
 
-**Test.** `test_a_cap_on_a_migration_outlives_the_agent_and_can_be_lifted` in [test_max_rate.py](../../../tests/test_max_rate.py).
+**Test.** `test_a_cap_on_a_migration_outlives_the_agent_and_can_be_lifted` in [test_max_rate.py](../../../tests/transfer/test_max_rate.py).

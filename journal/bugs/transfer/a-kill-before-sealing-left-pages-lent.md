@@ -9,4 +9,4 @@ The simulator does not kill within a call of the core.
 
 **Fix.** The seals are recovered first.
 
-**Test.** `test_a_kill_between_settling_and_sealing_costs_only_time` in [test_failed_placing.py](../../../tests/test_failed_placing.py), in which gdb kills the agent at that point.
+**Test.** `test_a_kill_between_settling_and_sealing_costs_only_time` in [test_failed_placing.py](../../../tests/transfer/test_failed_placing.py), in which gdb kills the agent at that point.

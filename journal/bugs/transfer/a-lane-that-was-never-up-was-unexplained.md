@@ -10,4 +10,4 @@ Found by an independent tester of the fixes, in 1 of 7 runs of `test_a_stopped_a
 
 **Failed attempt.** At first that time outranked all other causes, as a cut does. A held lock keeps a lane from connecting, so under AddressSanitizer `test_a_held_lock` was then told "without a connection". It now comes last.
 
-**Test.** `FaultParts.ALaneThatJoinsLateAccountsForWhatLayUnreadAndHidesNoLock`, and [test_planted_delays_by_default.py](../../../tests/test_planted_delays_by_default.py), which meets that moment only by chance.
+**Test.** `FaultParts.ALaneThatJoinsLateAccountsForWhatLayUnreadAndHidesNoLock`, and [test_planted_delays_by_default.py](../../../tests/reporting/test_planted_delays_by_default.py), which meets that moment only by chance.

@@ -8,4 +8,4 @@ Found by an independent tester of the core. pageferry.h says that a failed log i
 
 **Fix.** It asks whenever it has no log.
 
-**Test.** `test_a_log_that_failed_to_start_is_started_again` in [test_dirty_log.py](../../../tests/test_dirty_log.py).
+**Test.** `test_a_log_that_failed_to_start_is_started_again` in [test_dirty_log.py](../../../tests/transfer/test_dirty_log.py).

@@ -23,5 +23,5 @@ A source does without the page, and takes every chunk for sent. A destination th
 **An attempt to spare that restart.** We let a page of a source's bitmaps become zeros in the running agent, as one of fingerprints does. The agent lived, and the move completed with 64 stale blocks:
 it took a chunk that had become a hole for one that it had never sent. A signal handler cannot put right what a step has already read, and a destination cannot do without its page at all. So the restart stays.
 
-**Test.** `test_a_poisoned_page_of_a_ledgers_bitmaps_ends_no_agent` is expected to fail, and shows those stale blocks under the attempt. The cases of a poisoned page in [test_refused_pages.py](../../../tests/test_refused_pages.py). The error is acted out by a preloaded library, which raises the kernel's signal and
+**Test.** `test_a_poisoned_page_of_a_ledgers_bitmaps_ends_no_agent` is expected to fail, and shows those stale blocks under the attempt. The cases of a poisoned page in [test_refused_pages.py](../../../tests/transfer/test_refused_pages.py). The error is acted out by a preloaded library, which raises the kernel's signal and
 fails the read. No real page was poisoned.

@@ -9,4 +9,4 @@ Found by the audit, and admitted in docs/vmm.md before. A VMM that punched a hol
 **Fix.** Once mapping a sealed huge page has failed, the agent has it allocated, and the thread faults again. It uses `MADV_POPULATE_READ`: a touch would break
 the agent's mapping if no page is free, and `fallocate` takes a lock that the VMM can hold.
 
-**Test.** `test_a_hole_that_is_punched_in_postcopy_reads_as_zeros` in [test_failed_placing.py](../../../tests/test_failed_placing.py).
+**Test.** `test_a_hole_that_is_punched_in_postcopy_reads_as_zeros` in [test_failed_placing.py](../../../tests/transfer/test_failed_placing.py).

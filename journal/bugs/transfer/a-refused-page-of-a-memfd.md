@@ -14,4 +14,4 @@ allocated after the pause. A batch of precopy is not sent if the ledger's mappin
 **Not taken.** Allocating every memfd whole lets one hello of a peer take 1.5 GiB, and makes a thin VM pay for all its fingerprints. A test guards against the first.
 A first try left the source's bitmaps to the preparing task, but the core looks at them as it is made.
 
-**Test.** [test_refused_pages.py](../../../tests/test_refused_pages.py). The sysctl is the whole machine's, so the tests put the memfd on a full tmpfs, where the kernel fails in the same way.
+**Test.** [test_refused_pages.py](../../../tests/transfer/test_refused_pages.py). The sysctl is the whole machine's, so the tests put the memfd on a full tmpfs, where the kernel fails in the same way.

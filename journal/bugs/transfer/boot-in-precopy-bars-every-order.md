@@ -8,4 +8,4 @@ Found by an independent tester of [an earlier fix](../ownership/stale-copy-runs-
 
 **Fix.** It takes the boot out of the record as soon as the ledger shows that the pause is still to come.
 
-**Test.** `test_a_boot_in_precopy_bars_no_retry` in [test_stale_copies.py](../../../tests/test_stale_copies.py).
+**Test.** `test_a_boot_in_precopy_bars_no_retry` in [test_stale_copies.py](../../../tests/boot_guard/test_stale_copies.py).

@@ -8,4 +8,4 @@ Found by an independent tester of what operators do. The runbook has them reload
 
 **Fix.** It also tries the cores, the address, the sockets' paths and `[fleet]`, by the code that a start uses. The planner's tries its address.
 
-**Test.** `test_the_check_of_a_configuration_fails_if_a_start_would` in [test_packaging.py](../../../tests/test_packaging.py).
+**Test.** `test_the_check_of_a_configuration_fails_if_a_start_would` in [test_packaging.py](../../../tests/service/test_packaging.py).

@@ -19,7 +19,7 @@ Signatures, names and revocations are checked as before. So nobody can do more t
 
 | how it froze | cause | fix |
 | --- | --- | --- |
-| An agent restarted | It knew no chain, and did not start with its own certificate | [`Acquaintances`](../../../src/agent/host/acquaintances.h) keeps the chains of the last 1,024 moves beside the socket, where no VMM can write. If there are any, the agent overlooks its own dates |
+| An agent restarted | It knew no chain, and did not start with its own certificate | [`Acquaintances`](../../../src/agent/host/records/acquaintances.h) keeps the chains of the last 1,024 moves beside the socket, where no VMM can write. If there are any, the agent overlooks its own dates |
 | The destination's VMM died in the cut | The chain was forgotten with the migration, so the source could not hear that the VM was its own again | The chain outlasts the migration, and may hear its ending |
 | The certificate was renewed in mid-move | The peer had never seen that one in date | One of the same name counts too, if its whole chain lasts longer than the known one |
 
@@ -30,4 +30,4 @@ An older certificate of that name, as a thief might have, is still refused. To s
 
 **Limits.** The last release's agent checks dates as before. A `retry`, a debrief and the calls after a move's end need certificates that are in date. A renewal does not count if its CA expires first.
 
-**Tests.** [test_certificate_dates.py](../../../tests/test_certificate_dates.py).
+**Tests.** [test_certificate_dates.py](../../../tests/security/test_certificate_dates.py).

@@ -24,4 +24,4 @@ A vCPU that is queued on such a core does not run. That last step is inferred fr
 A lane that has lost its core cannot take its priority back, and at the destination it is the one writer of its chunks. So the task thread ends the `Background` at the pause, and restores such lanes from outside.
 It repeats that until none is caught between deciding to step down and doing so. From then on zeros are read at real-time priority, so a postcopy that is mostly zeros still takes cores from vCPUs.
 
-**Tests.** [test_reading_zeros.py](../../../tests/test_reading_zeros.py), and `BackgroundTest` in [background_test.cc](../../../src/os/background_test.cc).
+**Tests.** [test_reading_zeros.py](../../../tests/transfer/test_reading_zeros.py), and `BackgroundTest` in [background_test.cc](../../../src/os/background_test.cc).

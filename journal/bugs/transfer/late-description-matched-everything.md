@@ -14,4 +14,4 @@ Found by an independent tester of the C API. The dry run's form had been seen be
 
 Asking each VMM as it attaches would have kept the old rule, but goes by a description from before a device was plugged in.
 
-**Tests.** The first two in [test_late_traits.py](../../../tests/test_late_traits.py).
+**Tests.** The first two in [test_late_traits.py](../../../tests/handover/test_late_traits.py).

@@ -8,5 +8,5 @@ Found by a tester. A VM with a manager, whose load faulted once beside another V
 
 **Fix.** Bulk that becomes pressing while it waits is put in line anew.
 
-**Tests.** `LinkSchedulerTest.BulkThatWaitsBehindAStormTakesTurnsOnceItIsPressing`, and `load_faults` in tests/test_starved_pause.py, which failed in two runs of three without the fix.
+**Tests.** `LinkSchedulerTest.BulkThatWaitsBehindAStormTakesTurnsOnceItIsPressing`, and `load_faults` in tests/transfer/test_starved_pause.py, which failed in two runs of three without the fix.
 A first draft of that case passed without it, because the page that the load read had not changed, and so did not fault.

@@ -8,4 +8,4 @@
 
 **Fix.** [An audit, and a search for other writers](../../decisions/audit.md).
 
-**Tests.** `tests/test_missed_writes.py`, `src/agent/migration/audit_test.cc`, and two tests of stale memory in `src/fleet/rollout_test.cc`.
+**Tests.** `tests/transfer/test_missed_writes.py`, `src/agent/migration/audit_test.cc`, and two tests of stale memory in `src/fleet/rollout_test.cc`.

@@ -10,4 +10,4 @@ If that thread was the `resume` callback, the VM ran nowhere. After one failed `
 **Fix.** Whoever waits for pages that could not be mapped is woken, and faults again. Faults are served until trapping has stopped, also by a restarted agent, and that step is
 repeated until it works or the VMM has gone. A failure that lasts is named in the status.
 
-**Test.** [test_failed_placing.py](../../../tests/test_failed_placing.py): one case injects nothing, and the others fail a call once, or for as long as the test likes. All but the controls fail without the fix.
+**Test.** [test_failed_placing.py](../../../tests/transfer/test_failed_placing.py): one case injects nothing, and the others fail a call once, or for as long as the test likes. All but the controls fail without the fix.

@@ -20,4 +20,4 @@ Raising it for every punctual round of faults was not tried: a few faults say no
 **On real processes** it gains nothing by itself, because the source's lock starves bulk first. With 4 GiB on 32 EPYC cores there were 114,000 to 241,000 faults with it, and 80,000 to 202,000 without, mostly in void runs.
 In turn with the code before it, thin-storm had a p99 of 9.1, 6.7, 8.0, 6.9, 7.6 and 16.6 (void) ms, against 7.1, 7.8, 6.4, 40 (void), 6.6 and 8.8. small-page-storm had 6.0, 5.7 and 5.2, against 6.0, 5.2 and 5.1. In the simulator neither changes, and of all scenarios' figures eleven move, by 0.1% or less.
 
-**Tests.** [test_slow_spells.py](../../../tests/test_slow_spells.py). In [flow_test.cc](../../../src/core/link/flow_test.cc), `BulkResumesAfterASlowSpellThoughFaultsExceedTheRateThatWasFound` and `FaultsAloneDoNotRaiseTheRateOfALinkThatIsStillSlow`.
+**Tests.** [test_slow_spells.py](../../../tests/transfer/test_slow_spells.py). In [flow_test.cc](../../../src/core/link/flow_test.cc), `BulkResumesAfterASlowSpellThoughFaultsExceedTheRateThatWasFound` and `FaultsAloneDoNotRaiseTheRateOfALinkThatIsStillSlow`.

@@ -12,4 +12,4 @@ of a bulk lane at just that point, and then wanted the same lock. It is a third 
 **Not taken.** Making handshakes at ordinary priority also cures the case. But then a lane cannot connect while vCPUs keep its core busy, and OpenSSL takes the same locks for
 each new key, and when a thread begins or ends.
 
-**Test.** [test_realtime_handshakes.py](../../../tests/test_realtime_handshakes.py), 300 cuts on one core and on two. Without the fix the agent hung by cut 40 and by cut 80.
+**Test.** [test_realtime_handshakes.py](../../../tests/transfer/test_realtime_handshakes.py), 300 cuts on one core and on two. Without the fix the agent hung by cut 40 and by cut 80.

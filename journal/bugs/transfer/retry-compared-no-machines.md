@@ -10,4 +10,4 @@ Found by an independent tester of the C API.
 
 **Fix.** It lies in the ledger's file, behind the VM's state, and so lasts as long as that copy. A move that an agent of 17adea34 has begun has no such room. It is retried uncompared, since refusing would strand the only copy.
 
-**Test.** `test_a_retry_by_the_next_agent_of_a_source_whose_vmm_has_died` in [test_late_traits.py](../../../tests/test_late_traits.py). Its first form passed without the fix: the rig's `restart()` stops no agent.
+**Test.** `test_a_retry_by_the_next_agent_of_a_source_whose_vmm_has_died` in [test_late_traits.py](../../../tests/handover/test_late_traits.py). Its first form passed without the fix: the rig's `restart()` stops no agent.

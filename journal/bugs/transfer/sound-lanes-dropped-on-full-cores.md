@@ -26,4 +26,4 @@ A VM of 2 GiB with 300 vCPUs, without precopy, over loopback. Everything shared 
 
 With five VMs at once no lane was dropped either way, and the API still took up to 0.9 s to answer. That is not cured.
 
-**Tests.** [test_short_of_cores.py](../../../tests/test_short_of_cores.py), `FloodGuardTest` and `AgingTest`.
+**Tests.** [test_short_of_cores.py](../../../tests/transfer/test_short_of_cores.py), `FloodGuardTest` and `AgingTest`.

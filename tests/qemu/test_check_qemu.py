@@ -1,0 +1,88 @@
+"""`pageferry check` tries the host's QEMU, and says of it what a VM would then find."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from qemu.versions import QEMU
+from support import ENDLESS
+from support.counting import Counting
+
+pytestmark = pytest.mark.heavy
+
+SMALL_VM = "-m 16M -nodefaults -display none -machine memory-backend=ram"
+SMALL_VM += " -object memory-backend-memfd,id=ram,size=16M,share=on"
+
+
+@pytest.fixture
+def check(a, monkeypatch):
+    """Returns the finding on a QEMU, and the last line of the text."""
+
+    def run(program):
+        monkeypatch.setenv("PAGEFERRY_QEMU", str(program))
+        checks = json.loads(a.cli("check", "--json", "--config", a.config_file).stdout)["checks"]
+        (finding,) = (check for check in checks if check["name"] == "QEMU")
+        text = a.cli("check", "--config", a.config_file)
+        assert text.returncode == (finding["level"] == "problem")
+        assert not a.vms() and not a.migrations()
+        return finding["level"], finding["detail"], text.stdout.splitlines()[-1]
+
+    return run
+
+
+def qemu_without(rig, export):
+    """A copy of this machine's, in which that name is misspelt."""
+    return changed_qemu(rig, f"\0{export}\0", f"\0{export.upper()}\0")
+
+
+def changed_qemu(rig, old, new):
+    for folder in ("lib", "share"):
+        (rig.directory / folder).symlink_to(f"/usr/{folder}")
+    (copy := rig.directory / "bin" / QEMU).parent.mkdir()
+    program = Path(shutil.which(QEMU)).read_bytes()
+    copy.write_bytes(program.replace(old.encode(), new.encode()))
+    copy.chmod(0o755)
+    return copy
+
+
+def test_a_qemu_that_works(check, qemu):
+    level, detail, verdict = check(qemu)
+    assert (level, verdict) == ("ok", "No problem found on this host.")
+    assert f"{qemu} is QEMU " in detail
+
+
+def test_one_that_no_vm_can_attach_with(rig, a, check):
+    program = qemu_without(rig, "qmp_commands")
+    level, detail, verdict = check(program)
+    assert (level, verdict) == ("problem", "This host is not ready.")
+    assert "does not export qmp_commands" in detail
+    refused = a.cli("run", "--name", "db1", "--", program, *SMALL_VM.split())
+    assert refused.returncode == 5 and "does not export qmp_commands" in refused.stderr
+
+
+def test_one_without_a_dirty_log(rig, check):
+    level, detail, verdict = check(qemu_without(rig, "memory_global_after_dirty_log_sync"))
+    assert level == "warning" and "need postcopy" in detail and "does not export" in detail
+    assert verdict == "No problem found on this host, but not every move of a QEMU VM will work."
+
+
+@pytest.mark.parametrize("old, new", [("Debian 1:", "Vendor 1:"), ("+deb12", "ubuntu")])
+def test_the_log_of_a_vendors_build_is_not_believed(rig, a, b, check, old, new):
+    level, detail, _ = check(program := changed_qemu(rig, old, new))
+    assert level == "warning" and new in detail and "not known to be safe" in detail
+    Counting(rig, a, program)
+    arriving = Counting(rig, b, program, incoming=True)
+    begun = a.migrate("db1", b, ENDLESS).id
+    assert a.wait(begun, lambda now: now.passes > 1).tracking == "comparing"
+    a.switch_over(begun)
+    assert a.wait(begun).outcome == "completed"
+    arriving.await_counting()
+
+
+def test_one_that_is_missing_or_is_a_script(rig, check):
+    script = rig.directory / "qemu"
+    assert check(script)[:1] == ("problem",) and "No such file" in check(script)[1]
+    script.write_text(f'#!/bin/sh\nexec {QEMU} "$@"\n')
+    script.chmod(0o755)
+    assert check(script)[0] == "problem"
