@@ -16,8 +16,10 @@
     <emulator>$emulator</emulator>
     <controller type='usb' model='none'/>
     <memballoon model='none'/>
+    $devices
   </devices>
   <qemu:commandline>
     <qemu:arg value='-trace'/><qemu:arg value='vm_state_notify'/>
+    $environment
   </qemu:commandline>
 </domain>

@@ -13,7 +13,7 @@ from bench import batch, clock
 from bench.scenario import load as load_scenario
 from rig import PROGRAMS, RigError, run_tool
 from rig.tool import add_settings_option
-from rig.units import MiB, format_size, parse_size
+from rig.units import GiB, MiB, format_size, parse_size
 
 from . import report
 from .load import MOST_VCPUS, Load, load_of
@@ -35,13 +35,25 @@ def _parse_arguments() -> argparse.Namespace:
     add("--vcpus", type=int, default=MOST_VCPUS, metavar="N", help=f"at most [{MOST_VCPUS}]")
     add("--downtime-ms", type=int, default=50, metavar="N", help="allowed to both movers [50]")
     add("--switch-after", type=int, metavar="S", help="order postcopy then [after the first pass]")
+    add("--disks", type=int, default=0, metavar="N", help="idle ones, on the shared storage [0]")
+    add("--thin", type=parse_size, metavar="SIZE", help="give the VM that much, on small pages")
+    add("--qemu", choices=("7.2", "10"), default="10", help="under libvirt 9 or 11 [10]")
+    add(
+        "--qemu-without-tls",
+        action="store_true",
+        help="which makes its runs several times as short",
+    )
     add_settings_option(parser)
     add("--give-up", type=float, default=600, metavar="S", help="on a move after so long [600]")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
+    about = "the programs of another build, which then take turns too; may be repeated"
+    add("--against", type=Path, action="append", default=[], metavar="DIR", help=about)
     arguments = parser.parse_intermixed_args()
     if arguments.runs < 1 or not 2 <= arguments.vcpus <= MOST_VCPUS:
         parser.error(f"--runs must be at least 1, and --vcpus from 2 to {MOST_VCPUS}")
+    if arguments.thin and arguments.mover != ["pageferry"]:
+        parser.error("--thin needs --mover pageferry, since QEMU would allocate all that memory")
     return arguments
 
 
@@ -52,16 +64,20 @@ def _take_turns(
     clock.take_all_cores_back()
     link["cores"] = clock.set_link_cores_aside()
     limits = arguments.downtime_ms, arguments.switch_after, arguments.give_up
-    setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits)
-    movers: dict[str, list[Figures]] = {mover: [] for mover in arguments.mover or MOVERS}
+    vm = arguments.qemu, not arguments.qemu_without_tls, arguments.disks, arguments.thin
+    setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits, *vm)
+    players = {mover: (mover, setup) for mover in arguments.mover or MOVERS}
+    for programs in (folder.resolve() for folder in arguments.against):
+        players[programs.parent.name] = "pageferry", setup._replace(programs=programs)
+    movers: dict[str, list[Figures]] = {name: [] for name in players}
     for number in range(1, arguments.runs + 1):
         seed = (
             scenario.get("seed", secrets.randbits(32)) if arguments.seed is None else arguments.seed
         )
-        for mover, runs in movers.items():
-            label = f"{scenario['name']}-{mover}-{number}"
+        for name, runs in movers.items():
+            label = f"{scenario['name']}-{name}-{number}"
             logs = arguments.keep_logs and arguments.keep_logs / label
-            runs.append(run_once(load, seed, mover, setup, logs))
+            runs.append(run_once(load, seed, *players[name], logs))
             print(f"{label}: {report.run_line(runs[-1])}", flush=True)
     return movers
 
@@ -75,7 +91,11 @@ def main() -> int:
     record: list[Figures] = []
     with contextlib.closing(batch.HeldPages()) as pages:
         for scenario, load in zip(scenarios, loads):
-            if not pages.hold(Counter({2 * MiB: 2 * load.memory})):
+            if arguments.thin and not load.memory <= min(2 * GiB, arguments.thin):
+                raise RigError(
+                    "the guest of a thin VM can use 2 GiB at most, and no more than the VM has"
+                )
+            if not arguments.thin and not pages.hold(Counter({2 * MiB: 2 * load.memory})):
                 raise RigError(f"this machine lacks {format_size(2 * load.memory)} of huge pages")
             movers = _take_turns(scenario, load, arguments)
             guest = dict(scenario=scenario["name"], memory=load.memory, vcpus=load.vcpus)

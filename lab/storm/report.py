@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from .run import Figures
 
 # The figures that are printed, and their decimals.
-_DECIMALS = dict(p99_ms=1, faults=0, slowest_ms=1, late_s=2, pause_ms=0, still_ms=0)
+_DECIMALS = dict(p99_ms=1, faults=0, slowest_ms=1, late_s=2, pause_ms=1, whole_pause_ms=1)
+_DECIMALS |= dict(still_ms=0, clock_lost_ms=1)
 _DECIMALS |= dict(postcopy_s=2, total_s=1, source_cores=1, destination_cores=1)
 # The most that pageferry's median may be, as a share of QEMU's.
 MUSTS = dict(p99_ms=0.2, late_s=0.5, pause_ms=1.0)
@@ -16,7 +17,9 @@ def run_line(run: Figures) -> str:
     if "problem" in run:
         return f"FAILED, seed {run['seed']}: {run['problem']}"
     cells = ", ".join(f"{name} {run[name]:.{decimals}f}" for name, decimals in _DECIMALS.items())
-    return cells + (f"; VOID: {run['void']}" if run["void"] else "")
+    cells += f"; VOID: {run['void']}" if run["void"] else ""
+    steps = ", ".join(f"{name} {ms:.1f}" for name, ms in run["pause_steps_ms"].items())
+    return f"{cells}\n    the pause: {steps}"
 
 
 def _counted(runs: list[Figures]) -> list[Figures]:

@@ -169,7 +169,7 @@ def test_the_benchmark_moves_a_small_guest_by_postcopy_and_every_read_is_right(
         group["ops_per_s"] = 200
     (tmp_path / "load.json").write_text(json.dumps(content))
     command = [sys.executable, "-m", "storm", tmp_path / "load.json", "--mover", mover, "--runs=1"]
-    command += ["--memory=64MiB", "--vcpus=7", "--downtime-ms=1", "--seed=1"]
+    command += ["--memory=64MiB", "--vcpus=7", "--downtime-ms=1", "--seed=1", "--disks=2"]
     command += [f"--set={key}={json.dumps(value)}" for key, value in PATIENCE.items()]
     command += ["--report", tmp_path / "report.json", "--keep-logs", tmp_path]
     variables = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
@@ -181,6 +181,8 @@ def test_the_benchmark_moves_a_small_guest_by_postcopy_and_every_read_is_right(
     (run,) = case["runs"][mover]
     assert case["vcpus"] == 7 and run["operations"] > 0 and run["link_gb"] > 0.056
     assert run["faults"] > 0 and 0.4 <= run["p50_ms"] <= run["p99_ms"] <= run["slowest_ms"]
-    assert 0 < run["pause_ms"] < 1000 * run["total_s"]
+    assert 0 < run["pause_ms"] < run["whole_pause_ms"] < 1000 * run["total_s"]
+    assert min(run["pause_steps_ms"].values()) >= 0
+    assert "SET_LAPIC" in next(tmp_path.glob("**/pause.log")).read_text()
     assert run["source_cores"] > 0 and run["destination_cores"] > 0
     assert "must not shown p99_ms" in done.stdout
