@@ -47,8 +47,9 @@ class Hello(NamedTuple):
     after: bytes = b""
     traits: bytes = b""
     purpose: int = Purpose.LANE
-    domain: bytes | None = None  # These two come only with MOVE_KEY.
+    domain: bytes | None = None  # These three come only with MOVE_KEY.
     move_key: bytes | None = None
+    key_is_for_stream: bool | None = None
 
 
 class Reject(NamedTuple):
@@ -145,6 +146,7 @@ class Prospect(NamedTuple):
     obstacle: bytes = b""
     pools: bytes = b""
     runs_vm: bool = False
+    lacks_postcopy: bool | None = False
 
 
 class Patches(NamedTuple):
@@ -192,7 +194,7 @@ _TEXT = _Items(1)
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB", _Items(8, "B"), _TEXT, "B")
-    + ("16s", "32s"),
+    + ("16s", "32s", "B"),
     Reject: ("B", _TEXT, "B"),
     Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBBBBBB")
     + (*"BBBB", _Items(8, "B")),
@@ -203,7 +205,7 @@ _FIELDS = {
     Request: "QI",
     Borrow: "QQ",
     Prefetch: "QQQ",
-    Prospect: ("H", "B", _TEXT, _Items(24), "B"),
+    Prospect: ("H", "B", _TEXT, _Items(24), *"BB"),
     Patches: (*"QBI", _Items(32)),
     Mismatch: "QQQ",
     TagRequest: ("Q", _Items(16)),
@@ -255,8 +257,8 @@ def decode(raw):
     for field in _FIELDS[kind]:
         if kind is Hello and field == "16s" and at == len(raw) - CHECKSUM:
             break
-        # A Status of version 9 ends with its remark.
-        if kind is Status and at == len(raw) - CHECKSUM and Status(*values).version == 9:
+        # These two are shorter in version 9.
+        if kind in (Status, Prospect) and at == len(raw) - CHECKSUM and kind(*values).version == 9:
             values.append(None)
             continue
         if isinstance(field, _Items):
