@@ -7,7 +7,7 @@ from qemu.versions import QEMU
 from rig import wait_until
 from rig.process import Process
 from support.counting import Counting
-from support.fenced import refusal_of_a_boot
+from support.fenced import end, refusal_of_a_boot
 from support.fleets import happens
 from support.shims import preloading
 
@@ -59,6 +59,21 @@ def test_a_new_vm_whose_disk_keeps_its_mark_boots_while_the_directory_is_held(
     file = directory / "db1"
     wait_until(lambda: file.exists() and file.read_bytes().startswith(b"PFFENCE1"), "the mark")
     assert f"another VMM has locked {file}" in refusal_of_a_boot(rig, b, QEMU)
+
+
+@pytest.mark.parametrize("second_is_held", [False, True])
+def test_a_new_vm_without_disks_boots_only_once_while_the_directory_is_held(
+    rig, a, b, directory, second_is_held
+):
+    (earlier := Counting(rig, a, QEMU)).await_counting()
+    end(earlier), wait_until(lambda: not a.vms(), "its exit")
+    (directory / "db1").unlink()  # The directory has been used, but the VM is new.
+    (switch := stalling(rig, a, "making")).touch()
+    if second_is_held:
+        stalling(rig, b, "making")
+    Counting(rig, a, QEMU).await_counting()
+    assert "another VMM has locked" in refusal_of_a_boot(rig, b, QEMU)
+    switch.unlink()
 
 
 def test_a_new_vm_whose_disk_keeps_no_mark_waits_for_the_directory(rig, a, directory):

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <thread>
 
 #include "base/vm_spec.h"
 #include "os/wait.h"
+#include "vmm/fence/common_lock.h"
 #include "vmm/fence/left_image.h"
 
 namespace pageferry::fence {
@@ -125,6 +127,22 @@ void Fence::set_disks(const std::vector<std::string>& paths,
     if (place.identity == 0 && place.file->kind() == Kind::kImage)
       place.identity = place.file->identity();
   }
+  if (own_file_ && image_locks_ == ImageLocks::kTheVmms) use_common_lock(paths.empty());
+}
+
+void Fence::use_common_lock(bool is_needed) {
+  auto is_it = [this](const Place& place) { return is_common_lock(place); };
+  if (!is_needed) std::erase_if(places_, is_it);
+  if (!is_needed || std::ranges::any_of(places_, is_it)) return;
+  const std::filesystem::path own(own_file_->path());
+  const std::string name = own.filename();
+  auto lock = std::make_unique<CommonLock>(
+      own.parent_path(), static_cast<uint32_t>(digest_of(std::as_bytes(std::span(name)))));
+  places_.push_back({std::make_shared<BoundedStore>(std::move(lock), Patience()), OwnEntry(vm_)});
+}
+
+bool Fence::is_common_lock(const Place& place) const {
+  return place.file->kind() == Kind::kOwnFile && place.file != own_file_;
 }
 
 void Fence::update_reservations() {
@@ -201,7 +219,7 @@ bool Fence::has_missed_last_run(const Move& departure) {
     // Without the time, only this admits an image that is younger than the move.
     const bool takes_any = departure.began_unix_ms == 0 && kind != Kind::kOwnFile;
     const auto move = takes_any ? std::nullopt : std::optional(departure.id);
-    return kind != Kind::kBackingImage && place.trouble.empty() &&
+    return kind != Kind::kBackingImage && !is_common_lock(place) && place.trouble.empty() &&
            place.last_seen.find_pause(vm_) == nullptr &&
            place.last_seen.was_kept_since(vm_, move, departure.began_unix_ms);
   });
@@ -510,7 +528,8 @@ std::vector<std::shared_ptr<MarkStore>> Fence::stores_to_renew() {
   ScopedLock lock(mutex_);
   std::vector<std::shared_ptr<MarkStore>> stores;
   for (const Place& place : places_) {
-    if (place.file == own_file_ || (state_ == State::kRunning && !place.file->is_file()))
+    if (place.file->kind() == Kind::kOwnFile ||
+        (state_ == State::kRunning && !place.file->is_file()))
       stores.push_back(place.file);
   }
   return stores;
@@ -637,11 +656,12 @@ bool Fence::awaits_hand_over() const {
 }
 
 // A source reserves the VM before it stops, so that the pause is no longer for it. A reservation
-// would be in the way of a VMM that locks a whole image.
+// would be in the way of a VMM that locks a whole image. Locks go in the reverse order of their
+// taking, so whoever gets the first finds the others free.
 void Fence::unlock_unheld() {
   const bool is_fragile = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
   const bool leaves = awaits_hand_over();
-  for (Place& place : places_) {
+  for (Place& place : places_ | std::views::reverse) {
     if (!(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||
         (!is_fragile && place.entry.whole_lock().is_used)) {
       place.file->end_reservation();
@@ -658,12 +678,12 @@ void Fence::sum_up_troubles() {
   auto troubled = std::ranges::find_if(places_, [](auto& place) {
     return !place.trouble.empty() && place.file->kind() != Kind::kBackingImage;
   });
-  auto lacks_mark = [](const Place& place) {
-    return place.file->kind() == Kind::kImage && !place.trouble.empty();
+  auto fails_to_guard = [this](const Place& place) {
+    return (place.file->kind() == Kind::kImage || is_common_lock(place)) && !place.trouble.empty();
   };
   // Only QEMU is known to name all its disks.
   if (own_file_ && image_locks_ == ImageLocks::kTheVmms)
-    own_file_->may_go_without(std::ranges::none_of(places_, lacks_mark));
+    own_file_->may_go_without(std::ranges::none_of(places_, fails_to_guard));
   bool directory_works = troubled != places_.begin() && places_[0].file->kind() == Kind::kOwnFile;
   why_none_.store(places_.empty()                                 ? std::string(kNoDiskToFence)
                   : !directory_works && troubled != places_.end() ? troubled->trouble

@@ -187,6 +187,8 @@ class Fence {
 
   std::shared_ptr<MarkStore> open_image(MarkStore::Kind kind, const std::string& path) const;
   Place& add_image(MarkStore::Kind kind, const std::string& path) PF_REQUIRES(mutex_);
+  void use_common_lock(bool is_needed) PF_REQUIRES(mutex_);
+  bool is_common_lock(const Place& place) const;
   std::vector<std::shared_ptr<MarkStore>> stores_to_renew();
   Result<> take_image(const std::string& image);
   bool has_met_new_holder();

@@ -27,14 +27,6 @@ constexpr off_t kReservationsByte = kFirstLockedByte - 3;
 constexpr off_t kQemusWriteByte = 101;
 constexpr off_t kQemusUnsharedWriteByte = 201;
 constexpr Duration kPatienceForTurn = 10s;
-// A VMM that does not go on to run the VM holds the lock for a few round trips.
-constexpr Duration kPatienceForLock = 200ms;
-
-bool set_lock(const Fd& file, int type, off_t byte) {
-  struct flock lock{
-      .l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
-  return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
-}
 
 bool is_conflict(int error) { return error == EAGAIN || error == EACCES; }
 
@@ -49,8 +41,7 @@ bool is_on_local_file_system(const std::string& path) {
 }
 
 std::unexpected<Error> MarkFile::fail_at(const char* step) const {
-  const Error::Kind kind = kind_of_storage_error(errno);
-  return std::unexpected(Error{kind, fail_errno("{} {}", step, path()).error().message});
+  return fail_on_storage(step, path());
 }
 
 // Storage that cannot be written can still show that a copy is stale.

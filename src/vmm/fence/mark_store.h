@@ -95,5 +95,7 @@ class MarkStore {
 
 // How an errno of the storage counts, by the kinds of error above.
 Error::Kind kind_of_storage_error(int error);
+// The error of that kind for errno, as in "opening PATH: ...".
+std::unexpected<Error> fail_on_storage(const char* step, const std::string& path);
 
 }  // namespace pageferry::fence

@@ -27,6 +27,12 @@ bool is_free_for(int file, off_t byte, int command) {
 
 }  // namespace
 
+bool set_lock(const Fd& file, int type, off_t byte) {
+  struct flock lock{
+      .l_type = static_cast<short>(type), .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+  return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
+}
+
 std::optional<struct flock> find_lock(const Fd& file, off_t byte) {
   struct flock other = exclusive(byte);
   if (::fcntl(file.get(), F_OFD_GETLK, &other) != 0 || other.l_type == F_UNLCK) return {};

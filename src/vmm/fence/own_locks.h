@@ -4,9 +4,16 @@
 
 #include <optional>
 
+#include "base/units.h"
 #include "os/fd.h"
 
 namespace pageferry::fence {
+
+// A VMM that does not go on to run the VM holds the lock for a few round trips.
+inline constexpr Duration kPatienceForLock = 200ms;
+
+// Locks or unlocks one byte for that open file, without waiting. It sets errno if it fails.
+bool set_lock(const Fd& file, int type, off_t byte);
 
 // A lock on that byte which is in the way of an exclusive one through that descriptor, if any.
 std::optional<struct flock> find_lock(const Fd& file, off_t byte);
