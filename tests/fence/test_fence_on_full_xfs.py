@@ -104,18 +104,41 @@ def test_qemus_own_migration_of_a_domain_completes(rig, image):
     assert beta.state("db1") == "running (migrated)"
 
 
-def test_a_saved_domain_is_stale_after_a_restore_that_could_not_be_marked(rig, image):
-    cloud = Cloud(rig, qemu_user="root")
+@pytest.mark.parametrize("qemu_user, mount_option", [("root", "strictatime"), (None, "relatime")])
+def test_a_saved_domain_is_restored_only_once_its_run_can_be_marked(
+    rig, image, qemu_user, mount_option
+):
+    subprocess.run(["mount", "-o", f"remount,{mount_option}", image.parent], check=True)
+    image.chmod(0o666)
+    cloud = Cloud(rig, qemu_user=qemu_user) if qemu_user else Cloud(rig)
     alpha, _ = cloud.hosts("alpha", "beta")
     domain_on(cloud, image)
-    alpha.virsh("save", "db1", first := cloud.storage / "first")
-    neighbour, old_mark = fill_the_storage_of(image), os.getxattr(image, ATTRIBUTE)
-    alpha.virsh("restore", first)
-    alpha.virsh("save", "db1", second := cloud.storage / "second")
-    assert os.getxattr(image, ATTRIBUTE) == old_mark
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    neighbour, refusals = fill_the_storage_of(image), []
+    for _ in range(3):
+        try:
+            alpha.virsh("restore", saved)
+            alpha.virsh("destroy", "db1")
+        except VirshError as error:
+            refusals.append(str(error))
+        neighbour.unlink(missing_ok=True)
+        image.read_bytes()  # As a backup does.
+    assert len(refusals) == 2, "the saved state has to run exactly once"
+    assert "No space left" in refusals[0] and "this copy is stale" in refusals[1]
+
+
+def test_a_domain_that_was_restored_paused_runs_only_once_that_can_be_marked(rig, image):
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, beta = cloud.hosts("alpha", "beta")
+    domain = domain_on(cloud, image)
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    alpha.virsh("restore", "--paused", saved)
+    neighbour = fill_the_storage_of(image)
+    with pytest.raises(VirshError, match="No space left"):
+        alpha.virsh("resume", "db1")
+    Move(domain, alpha, beta).fail()
     neighbour.unlink()
-    image.read_bytes()  # As a backup does.
+    alpha.virsh("resume", "db1")
+    alpha.virsh("destroy", "db1")
     with pytest.raises(VirshError, match="this copy is stale"):
-        alpha.virsh("restore", first)
-    alpha.virsh("restore", second)
-    assert alpha.state("db1").startswith("running")
+        alpha.virsh("restore", saved)

@@ -20,13 +20,18 @@ A boot is still refused where the missing write could leave another copy fresh: 
 
 **Weighed, and not built.** Blocks kept past the image's end and freed on demand: a neighbour that is waiting for room takes them first, and it changes the user's file.
 
-**A hole that this opened.** A file from `virsh save` stayed fresh if its restored domain ended before there was room, so it could be restored again on changed disks. The QEMU that owes the write now sets the image's time of access a year ahead, with the state's digest in the nanoseconds. A restore of that very state is then refused. The time is set back once the mark is written.
+**A hole that this opened.** A file from `virsh save` stayed fresh if its restored domain ended before there was room, so it could be restored again on changed disks.
+A restore is now refused while no mark that names a fresh saved state takes a write, as a boot is. Nothing is lost, since the file stays. A domain that was restored paused is held to the same rule until it has run: its resume and its moves fail.
 
 | not chosen | why |
 | --- | --- |
+| To set the image's time of access a year ahead, with the state's digest in the nanoseconds | Built, and deleted. It let the first restore through, but only the image's owner can set such a time, and `strictatime` or a `touch` erases it. A test restored the file twice in both of the first two ways |
 | To refuse a saved state if the image was modified after the save | A `touch` or `qemu-img snapshot -c` in the days that a domain lies saved would refuse a sound one |
-| To refuse the first restore | It cannot be told from QEMU's own migration, whose guest has nowhere else to go |
 
-**What is left.** A VMM other than QEMU still waits or is refused. Only the image's owner or root can set such a time, and `strictatime` or a `touch` erases it. The saved file then stays fresh until the VM's next run is marked.
+**A wrong guess.** We believed that a restore cannot be told from QEMU's own migration, whose guest has nowhere else to go. The fence cannot tell them apart, but libvirt's proxy already did: only in a restore does QEMU take its disks before the load.
+
+**Found by the new test,** on any storage. A stream is named by the guest's stopped clock, so a domain that is restored paused gives its own streams the name of its file. If such a migration failed and the domain was resumed, the fence forgot that name as it does a snapshot's, and the file could be restored again. It now keeps it.
+
+**What is left.** A VMM other than QEMU still waits or is refused. A state that is *saved* while the storage is full gets no entry, and a mark refuses only a copy that it names.
 
 **Tests.** [test_fence_on_full_xfs.py](../../../tests/fence/test_fence_on_full_xfs.py), on a real XFS.

@@ -198,6 +198,32 @@ Result<> Fence::take_to_open(const std::string& image) {
   return take_to_boot();
 }
 
+Result<> Fence::take_to_restore() {
+  PF_TRY(take());
+  ScopedLock lock(mutex_);
+  for (Place& place : places_) {
+    const Mark::Entry* saved = place.last_seen.find_pause(vm_);
+    if (saved != nullptr && place.file->kind() != Kind::kBackingImage)
+      place.save_to_outdate = saved->copy.digest;
+  }
+  return check_can_outdate_save();
+}
+
+Result<> Fence::check_restore_can_be_marked() {
+  ScopedLock lock(mutex_);
+  return check_can_outdate_save();
+}
+
+// One mark that calls the saved state stale is enough to refuse it.
+Result<> Fence::check_can_outdate_save() const {
+  auto marks = places_ | std::views::filter(&Place::save_to_outdate);
+  if (marks.empty() || !std::ranges::all_of(marks, &Place::has_refused_write)) return {};
+  return fail(
+      "the fence of {} cannot be used: {}. Its saved state could then be restored twice. "
+      "Free some room on that storage, and try again",
+      name_, marks.front().trouble);
+}
+
 void Fence::probe() {
   ScopedLock lock(mutex_);
   for (Place& place : places_) {
@@ -237,6 +263,7 @@ Result<> Fence::begin_pause() {
     place.is_exclusive = place.file->is_open() && place.file->is_guarded_by_qemu();
     return written;
   });
+  if (noted) noted = check_can_outdate_save();
   is_pausing_ = runs && noted;
   is_leaving_ = noted.has_value();
   unlock_unheld();
@@ -347,6 +374,7 @@ Result<> Fence::rehearse_start() {
   Result<> rehearsed = at_each_place([this](Place& place) {
     return place.entry.has_rival(place.last_seen) ? take_at(place) : Result<>();
   });
+  if (rehearsed) rehearsed = check_can_outdate_save();
   if (rehearsed && is_booting_) rehearsed = check_none_reserved();
   unlock_unheld();
   return rehearsed;
@@ -453,7 +481,9 @@ void Fence::forget_stream() {
   ScopedLock lock(mutex_);
   const uint64_t digest = std::exchange(stream_, 0);
   if (digest == 0) return;
-  std::ignore = at_each_place([&](Place& place) {
+  std::ignore = at_each_place([&](Place& place) -> Result<> {
+    // Until a restored guest has run, its streams have the name of the file that it came from.
+    if (digest == place.save_to_outdate) return {};
     return update(place, Purpose::kPause, [&](Mark& mark) {
       if (const Mark::Entry* entry = mark.find_fresh(vm_, digest))
         mark.note(vm_, {.number = entry->copy.number});
@@ -472,9 +502,6 @@ Result<> Fence::follow_stream(std::span<const std::byte> name) {
     if (entry != nullptr && entry->is_stale != 0) {
       place.entry = OwnEntry(vm_, place.entry.whole_lock());
       place.entry.set_digest(digest);
-    } else if (entry != nullptr && place.file->is_file() && place.file->kind() == Kind::kImage &&
-               is_stamped_as_stale(place.file->path(), digest)) {
-      place.stale_on = place.file->file_system();
     }
     return learn(place, mark);
   });
@@ -621,6 +648,8 @@ Result<> Fence::take_all() {
 Result<> Fence::note_run() {
   if (state_ != State::kTaken) return {};
   PF_TRY(at_each_place([this](Place& place) { return note_run_at(place); }));
+  PF_TRY(check_can_outdate_save());
+  for (Place& place : places_) place.save_to_outdate = 0;
   state_ = State::kRunning;
   has_copy_ = true;
   is_booting_ = false;

@@ -56,6 +56,11 @@ class Fence {
   Result<> take_to_boot();
   // The same before it opens that image, or any if this is empty.
   Result<> take_to_open(const std::string& image = "");
+  // take() for a restore from a file, before the load. The file outlasts this VMM, and no lock can
+  // stand in for the mark that makes it stale. So until this copy has run, the steps that would run
+  // it or hand it on fail while no such mark takes a write. The second method tells only that.
+  Result<> take_to_restore();
+  Result<> check_restore_can_be_marked();
   // Why some run could go unmarked, as of the latest look at the storage. Empty if none could.
   std::string why_none() const { return why_none_.load(); }
   // Takes such a look.
@@ -151,8 +156,10 @@ class Fence {
     Mark last_seen;
     bool names_copy = false;
     bool owes_flush = false;
-    bool owes_run = false;    // The mark calls others fresh although this copy has run.
-    bool is_stamped = false;  // By stamp_as_stale(), for that reason.
+    bool owes_run = false;  // The mark calls others fresh although this copy has run.
+    // Until a restored copy has run: the digest of the saved state that the mark calls fresh.
+    uint64_t save_to_outdate = 0;
+    bool has_refused_write = false;  // At the latest update().
     bool is_lent = false;
     bool is_suspected = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
@@ -196,6 +203,7 @@ class Fence {
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
   std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
   Result<> check_below_as_saved() PF_REQUIRES(mutex_);
+  Result<> check_can_outdate_save() const PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <ctime>
 #include <utility>
 
 namespace pageferry::fence {
@@ -13,9 +12,6 @@ namespace {
 
 constexpr int64_t kPeriod = int64_t{1} << kImageTimeBits;
 constexpr int64_t kSlack = 10;
-constexpr time_t kYearInSeconds = time_t{365} * 24 * 3600;
-
-long nanoseconds_for(uint64_t digest) { return static_cast<long>(digest % 1'000'000'000); }
 
 int64_t tenths(const timespec& time) { return time.tv_sec * 10 + time.tv_nsec / 100'000'000; }
 
@@ -37,24 +33,5 @@ bool was_written_after(const std::string& path, ImageTime time) {
 }
 
 void touch(const std::string& path) { ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0); }
-
-bool stamp_as_stale(const std::string& path, uint64_t digest) {
-  const timespec times[] = {{::time(nullptr) + kYearInSeconds, nanoseconds_for(digest)},
-                            {.tv_nsec = UTIME_NOW}};
-  if (::utimensat(AT_FDCWD, path.c_str(), times, 0) == 0) return true;
-  touch(path);
-  return false;
-}
-
-bool is_stamped_as_stale(const std::string& path, uint64_t digest) {
-  struct stat about{};
-  return ::stat(path.c_str(), &about) == 0 && about.st_atim.tv_sec > about.st_ctim.tv_sec &&
-         about.st_atim.tv_nsec == nanoseconds_for(digest);
-}
-
-void remove_stamp(const std::string& path) {
-  const timespec times[] = {{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}};
-  ::utimensat(AT_FDCWD, path.c_str(), times, 0);
-}
 
 }  // namespace pageferry::fence

@@ -22,12 +22,4 @@ bool was_written_after(const std::string& path, ImageTime time);
 // Makes it look written now, which needs no room on the storage.
 void touch(const std::string& path);
 
-// Like touch(), and it also records that the saved state with that digest is stale, for a mark that
-// cannot be written. The record is a time of access a year ahead, whose nanoseconds name the state.
-// Writes leave that time alone, and so do reads, unless the mount has `strictatime`. It returns
-// false, and only touches the file, if this process does not own that.
-bool stamp_as_stale(const std::string& path, uint64_t digest);
-bool is_stamped_as_stale(const std::string& path, uint64_t digest);
-void remove_stamp(const std::string& path);
-
 }  // namespace pageferry::fence

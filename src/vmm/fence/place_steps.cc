@@ -62,8 +62,10 @@ Result<> Fence::update(Place& place, Purpose purpose,
   change(mark);
   if (mark != found) place.entry.replace_if_dropped(mark);
   place.owes_flush |= matters && purpose == Purpose::kRun;
+  place.has_refused_write = false;
   if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
     Result<> written = place.file->write(mark);
+    place.has_refused_write = !written;
     if (!written && matters && !may_go_without_room(place, purpose)) written.error().kind = kFailed;
     PF_TRY(written);
   }
@@ -105,15 +107,7 @@ Result<> Fence::note_run_at(Place& place) const {
     if (place.is_lent) mark.note_loan(vm_);
   });
   place.owes_run = !noted && place.owes_flush;
-  if (place.owes_run && place.file->is_file()) {  // The other copies see the file's times.
-    if (const Mark::Entry* saved = place.last_seen.find_pause(vm_)) {
-      place.is_stamped = stamp_as_stale(place.file->path(), saved->copy.digest);
-    } else {
-      touch(place.file->path());
-    }
-  } else if (noted && std::exchange(place.is_stamped, false)) {
-    remove_stamp(place.file->path());
-  }
+  if (place.owes_run && place.file->is_file()) touch(place.file->path());  // For paused copies.
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&
       place.file->is_open() && !place.is_left_unguarded)

@@ -251,8 +251,9 @@ Result<> RunFence::admit_stream(bool is_at_end) {
   std::ignore = check_origin();
   PF_TRY(check_not_stale());
   const int64_t name = is_at_end && link_.check() && !runs_() ? clock_() : 0;
-  if (name != 0) note_stream(std::as_bytes(std::span(&name, 1)));
-  return {};
+  if (name == 0) return {};
+  note_stream(std::as_bytes(std::span(&name, 1)));
+  return check_restore_can_be_marked();
 }
 
 // This comes before the copy is handed on, and before a start of its own outdates its stream.
