@@ -49,6 +49,7 @@ pageferry_library(agent
     migration/attempt_note.cc
     migration/offer_note.cc
     migration/probes.cc
+    migration/queue_reader.cc
     migration/acceptor.cc
     migration/shelf.cc migration/steering.cc
     dry_run/agreement.cc

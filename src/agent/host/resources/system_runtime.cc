@@ -7,9 +7,9 @@
 namespace pageferry {
 namespace {
 
-struct SystemEvent final : driver::Event {
+struct SystemEvent final : PollableEvent {
   void notify() override { fd.ring(); }
-  void wait(Instant until) override { fd.wait(until); }
+  void wait_beside(pollfd other, Instant until) override { fd.wait(until, other); }
 
   EventFd fd;
 };

@@ -5,6 +5,14 @@
 
 namespace pageferry {
 
+// An event that a thread can wait for together with a descriptor. All of the agent's are such.
+class PollableEvent : public driver::Event {
+ public:
+  void wait(Instant until) final { wait_beside({.fd = -1}, until); }
+  // The wait also ends when `other` is ready.
+  virtual void wait_beside(pollfd other, Instant until) = 0;
+};
+
 // The driver's clock, threads and waiting, as Linux gives them.
 class SystemRuntime final : public driver::Runtime {
  public:
