@@ -230,7 +230,8 @@ def test_qemu_stops_its_guest_if_a_boot_was_quicker(rig, a, b, qemu, monkeypatch
     (first := Counting(rig, a, qemu)).await_counting()
     first.process.signal(signal.SIGSTOP)
     os.waitid(os.P_PID, first.process.pid, os.WSTOPPED | os.WNOWAIT)
-    drop_lock(first, rig.directory / "db1")
+    for file in "db1", "~locks":
+        drop_lock(first, rig.directory / file)
     (second := Counting(rig, b, qemu)).await_counting()
     first.process.signal(signal.SIGCONT)
     wait_until(lambda: first.status() == "paused", "the first guest to be stopped")

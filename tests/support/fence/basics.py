@@ -68,7 +68,7 @@ def on_storage(rig, storage, host, trouble):
 @contextlib.contextmanager
 def locked(storage):
     """As by a VMM whose storage has begun to hang, before it could start the VM."""
-    (path,) = storage.iterdir()
+    (path,) = (path for path in storage.iterdir() if path.name != "~locks")
     with open(path, "r+b") as file:
         every_vms = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 1 << 62, 1 << 32, 0)
         fcntl.fcntl(file, fcntl.F_OFD_SETLK, every_vms)
