@@ -17,8 +17,8 @@ using enum KeyMessage::Kind;
 constexpr Duration kPatienceForMessage = 5s;
 // A flood of calls then costs little.
 constexpr Duration kRestBetweenCalls = 2ms;
-// A QEMU may call again before the thread of its last call has ended.
-constexpr size_t kMostCallsOfOne = 2;
+// A QEMU may await two keys, and call again before the thread of its last call has ended.
+constexpr size_t kMostCallsOfOne = 4;
 
 KeyMessage message_with(const wire::MoveKey& key) {
   return {kKey, fmt::format("{:02x}", fmt::join(key, ""))};
@@ -69,25 +69,30 @@ Result<> MoveKeys::serve(const Fd& socket, const std::string& vm, pid_t process)
   const std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vm, process));
   if (!qemu || qemu->pid != process) return fail("process {} is not the QEMU of {}", process, vm);
   const Uuid domain = PF_TRY(domains_.uuid_of(*qemu));
-  if (request.kind == kAwait) return serve_destination(socket, domain);
+  if (request.kind == kAwait) return serve_destination(socket, {domain, request.is_for_stream});
   if (request.kind != kAsk) return fail("QEMU's first message asks for no key");
 
-  const auto key = draw_random<wire::MoveKey>();
-  PF_TRY(give_key_to_destination(host_, vm, domain, key, printable(request.text)));
-  return send(socket, message_with(key));
+  const wire::Hello offer{.vm = std::string_view(vm),
+                          .domain = domain,
+                          .move_key = draw_random<wire::MoveKey>(),
+                          .key_is_for_stream = request.is_for_stream};
+  KeyMessage message = message_with(offer.move_key);
+  message.lacks_postcopy =
+      PF_TRY(give_key_to_destination(host_, offer, printable(request.text))).lacks_postcopy;
+  return send(socket, message);
 }
 
 // It lasts until a key has come or QEMU hangs up. A source without pageferry brings none.
-Result<> MoveKeys::serve_destination(const Fd& socket, const Uuid& domain) {
+Result<> MoveKeys::serve_destination(const Fd& socket, const Use& use) {
   const EventFd bell = PF_TRY(EventFd::open());
-  // Calls `use(Waiter&)`, unless a later call for that domain has taken this one's place.
-  auto with_own = [&](auto use) {
-    waiters_.with([&](std::map<Uuid, Waiter>& all) {
-      auto own = all.find(domain);
-      if (own != all.end() && own->second.bell == &bell) use(all, own->second);
+  // Calls `act(Waiter&)`, unless a later call for that use has taken this one's place.
+  auto with_own = [&](auto act) {
+    waiters_.with([&](std::map<Use, Waiter>& all) {
+      auto own = all.find(use);
+      if (own != all.end() && own->second.bell == &bell) act(all, own->second);
     });
   };
-  waiters_.with([&](auto& all) { all[domain] = {.bell = &bell}; });
+  waiters_.with([&](auto& all) { all[use] = {.bell = &bell}; });
   pollfd events[] = {{stop_.fd(), POLLIN}, {socket.get(), POLLRDHUP}, {bell.fd(), POLLIN}};
   while (std::ranges::all_of(events, [](const pollfd& one) { return one.revents == 0; }))
     wait_for(events);
@@ -96,19 +101,19 @@ Result<> MoveKeys::serve_destination(const Fd& socket, const Uuid& domain) {
   std::optional<wire::MoveKey> key;
   with_own([&](auto&, const Waiter& own) { key = own.key; });
   if (key) {
-    const Result<> taken = pass_on(socket, *key);
+    const Result<wire::Prospect> taken = pass_on(socket, *key);
     with_own([&](auto&, Waiter& own) { own.taken = taken; });
     bell.wait(now() + kPatienceForMessage, {stop_.fd(), POLLIN});
   }
-  with_own([&](auto& all, const Waiter&) { all.erase(domain); });
+  with_own([&](auto& all, const Waiter&) { all.erase(use); });
   return {};
 }
 
-Result<> MoveKeys::pass_on(const Fd& socket, const wire::MoveKey& key) {
+Result<wire::Prospect> MoveKeys::pass_on(const Fd& socket, const wire::MoveKey& key) {
   PF_TRY(send(socket, message_with(key)));
   const KeyMessage reply = PF_TRY(await_message(socket));
   if (reply.kind != kReady) return fail("its QEMU cannot use a key: {}", printable(reply.text));
-  return {};
+  return wire::Prospect{.lacks_postcopy = reply.lacks_postcopy};
 }
 
 Result<KeyMessage> MoveKeys::await_message(const Fd& socket) {
@@ -125,8 +130,8 @@ Result<KeyMessage> MoveKeys::await_message(const Fd& socket) {
 
 std::optional<wire::Frame> MoveKeys::answer(const wire::Hello& hello) {
   auto reject = [](bool for_good, std::string_view why) { return wire::Reject{for_good, why}; };
-  return waiters_.with([&](std::map<Uuid, Waiter>& all) -> std::optional<wire::Frame> {
-    auto found = all.find(hello.domain);
+  return waiters_.with([&](std::map<Use, Waiter>& all) -> std::optional<wire::Frame> {
+    auto found = all.find({hello.domain, hello.key_is_for_stream});
     if (found == all.end()) {
       return reject(false,
                     "no QEMU there awaits a key for the domain; that host has to be adopted, and "
@@ -141,7 +146,7 @@ std::optional<wire::Frame> MoveKeys::answer(const wire::Hello& hello) {
     if (!waiter.taken) return std::nullopt;
     waiter.bell->ring();
     if (!*waiter.taken) return reject(true, waiter.taken->error().message);
-    return wire::Prospect{};
+    return **waiter.taken;
   });
 }
 

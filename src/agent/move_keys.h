@@ -28,23 +28,25 @@ class MoveKeys {
   std::optional<wire::Frame> answer(const wire::Hello& hello);
 
  private:
+  // A domain, and whether the key is for QEMU's stream.
+  using Use = std::pair<Uuid, bool>;
   // A QEMU that awaits the key of an incoming move.
   struct Waiter {
     const EventFd* bell = nullptr;  // Rung when `key` is set, and when `taken` has been read.
     std::optional<wire::MoveKey> key;
-    std::optional<Result<>> taken;
+    std::optional<Result<wire::Prospect>> taken;
   };
 
   void accept_qemus(const UnixListener& listener);
   Result<> serve(const Fd& socket, const std::string& vm, pid_t process);
-  Result<> serve_destination(const Fd& socket, const Uuid& domain);
-  Result<> pass_on(const Fd& socket, const wire::MoveKey& key);
+  Result<> serve_destination(const Fd& socket, const Use& use);
+  Result<wire::Prospect> pass_on(const Fd& socket, const wire::MoveKey& key);
   Result<vmm::KeyMessage> await_message(const Fd& socket);
 
   const Host& host_;
   Domains domains_{host_.config.libvirt.run_dir};
   const EventFd stop_;
-  Synchronized<std::map<Uuid, Waiter>> waiters_;
+  Synchronized<std::map<Use, Waiter>> waiters_;
   Synchronized<std::multiset<pid_t>> callers_;
   ThreadGroup threads_;
   std::jthread acceptor_;

@@ -7,7 +7,8 @@
 #include "os/fd.h"
 
 // How a domain's QEMU gets the key of a move from its host's agent, attached or not. A connection
-// serves one move. It is SOCK_SEQPACKET, and a packet is a letter and a text. Nothing here waits.
+// serves one key. It is SOCK_SEQPACKET, and a packet is a letter, a byte of flags and a text.
+// Nothing here waits.
 namespace pageferry::vmm {
 
 inline std::string key_socket_beside(const std::string& vmm_socket) { return vmm_socket + ".keys"; }
@@ -24,6 +25,10 @@ struct KeyMessage {
 
   Kind kind = Kind::kError;
   std::string text;
+  // With kAsk and kAwait: the key is for QEMU's own migration, and otherwise for copied disks.
+  bool is_for_stream = false;
+  // With kReady, and a source's kKey: the destination's QEMU cannot do the permitted postcopy.
+  bool lacks_postcopy = false;
 };
 
 // A longer text is cut.

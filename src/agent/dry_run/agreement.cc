@@ -67,19 +67,19 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
   });
 }
 
-Result<> give_key_to_destination(const Host& host, const std::string& vm,
-                                 const std::array<uint8_t, 16>& domain, const wire::MoveKey& key,
-                                 const std::string& address) {
-  auto offer = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
-    const wire::Hello hello{.oldest_version = wire::kVersionOfMoveKeys,
-                            .id = record.id,
-                            .vm = std::string_view(vm),
-                            .purpose = wire::Purpose::kMoveKey,
-                            .domain = domain,
-                            .move_key = key};
+Result<wire::Prospect> give_key_to_destination(const Host& host, wire::Hello offer,
+                                               const std::string& address) {
+  offer.oldest_version = wire::kVersionOfMoveKeys;
+  offer.purpose = wire::Purpose::kMoveKey;
+  wire::Prospect taken;
+  auto call = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
+    offer.id = record.id;
     for (const Instant deadline = now() + kPatienceForQemu;;) {
-      Result<Inquiry> answer = ask(host, record, Channel::kBulk, hello, rest);
-      if (answer) return answer;
+      Result<Inquiry> answer = ask(host, record, Channel::kBulk, offer, rest);
+      if (answer) {
+        taken = answer->prospect;
+        return answer;
+      }
       const Error& error = answer.error();
       if (error.kind != Error::Kind::kRefused && error.kind != Error::Kind::kPending) return answer;
       if (error.kind == Error::Kind::kRefused || now() >= deadline)
@@ -87,8 +87,8 @@ Result<> give_key_to_destination(const Host& host, const std::string& vm,
       std::this_thread::sleep_for(kAskAgainAfter);
     }
   };
-  PF_TRY(agree(host, address, kPatienceForQemu + kPatience, offer));
-  return {};
+  PF_TRY(agree(host, address, kPatienceForQemu + kPatience, call));
+  return taken;
 }
 
 std::string ask_for_objection(const Host& host, const wire::Hello& question,

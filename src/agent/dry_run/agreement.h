@@ -13,10 +13,10 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                                            const std::string& address);
 
 // Sends the key of a domain's move to the agent at that address, which is trusted as for a
-// migration. It succeeds once the QEMU that waits there for the domain has taken the key.
-Result<> give_key_to_destination(const Host& host, const std::string& vm,
-                                 const std::array<uint8_t, 16>& domain, const wire::MoveKey& key,
-                                 const std::string& address);
+// migration. `offer` needs only the VM's name and the fields for a key. It succeeds once the QEMU
+// that waits there for the domain has taken the key.
+Result<wire::Prospect> give_key_to_destination(const Host& host, wire::Hello offer,
+                                               const std::string& address);
 
 // Sends `question` to the agent at that address, and returns the reason if that rejects it. It is
 // empty after any other answer, or none.

@@ -44,6 +44,17 @@ struct Attempt {
   bool operator==(const Attempt&) const = default;
 };
 
+// How the VM would leave, as far as that depends on the VM and its QEMU.
+struct Verdict {
+  // These travel as numbers, so only add to the end.
+  enum class Way : uint8_t { kUnknown, kPageferry, kPostcopyOnly, kQemu, kNone };
+
+  Way way = Way::kUnknown;
+  std::string why;  // As in an error, a second sentence may say what to do.
+
+  bool operator==(const Verdict&) const = default;
+};
+
 struct Facts {
   static constexpr size_t kMostAttempts = 8;
   static constexpr size_t kMostTextBytes = 800;
@@ -57,6 +68,7 @@ struct Facts {
   std::string
       local_disk;  // One of its writable images, if all are on this host's own file systems.
   std::vector<Attempt> attempts;  // The latest, oldest first.
+  Verdict verdict;
 
   bool operator==(const Facts&) const = default;
 };

@@ -231,8 +231,10 @@ TEST_F(Arriving, AStreamIsIgnoredOnceTheAgentHasBegun) {
   EXPECT_THAT(to_qemu, IsEmpty());
 }
 
-TEST_F(Arriving, QemuListensItselfForAVmThatWeCannotTake) {
+TEST_F(Arriving, QemuListensItselfForAVmThatWeCannotTakeAndThatComesUnderLibvirtsTls) {
   movable = fail("private memory");
+  command("migrate-set-parameters", {{"tls-creds", "tls0"}});
+  to_qemu.clear();
   listen();
   EXPECT_THAT(to_qemu, ElementsAre("migrate-incoming"));
   EXPECT_THAT(logged, HasSubstr("private memory"));

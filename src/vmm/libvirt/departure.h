@@ -2,6 +2,7 @@
 
 #include "vmm/libvirt/job.h"
 #include "vmm/libvirt/logbook.h"
+#include "vmm/libvirt/stream_key.h"
 
 namespace pageferry::libvirt {
 
@@ -17,12 +18,10 @@ namespace pageferry::libvirt {
 // until it has done the first, and then "cancelled" or "failed" may follow even "completed".
 class Departure final : public Job {
  public:
-  // Fails only if the domain's definition or the move's flags call for QEMU's own migration, and
-  // that is allowed in the clear.
   // `command` is libvirt's `migrate`, and `destination` is empty if that names none that we know.
-  static Result<std::unique_ptr<Departure>> begin(Domain& domain, const Preferences& preferences,
-                                                  Logbook& logbook, const Json& command,
-                                                  std::string destination);
+  static std::unique_ptr<Departure> begin(Domain& domain, const Preferences& preferences,
+                                          Logbook& logbook, StreamKey& key, const Json& command,
+                                          std::string destination);
 
   Answer answer(const std::string& command) override;
   void handle_connection();
@@ -44,8 +43,8 @@ class Departure final : public Job {
   bool may_end_source() const;
 
  private:
-  Departure(Domain& domain, const Preferences& preferences, Logbook& logbook)
-      : Job(domain, preferences), logbook_(logbook) {}
+  Departure(Domain& domain, const Preferences& preferences, Logbook& logbook, StreamKey& key)
+      : Job(domain, preferences), logbook_(logbook), key_(key) {}
 
   Answer answer_cancel();
   Json refuse_as_handed_over() const;
@@ -61,9 +60,11 @@ class Departure final : public Job {
   Instant remind_of_completion();
   Result<> ask_agent();
   void do_without_agent();
-  // Has QEMU's own migration take over, if that uses TLS or the operator has allowed it without.
-  // Otherwise the move fails: whoever can reset a port must not get to read the VM's memory.
+  // Has QEMU's own migration take over, under libvirt's TLS or a key from the agents. Without
+  // either the move fails, unless the operator has allowed clear text: whoever can reset a port
+  // must not get to read the VM's memory.
   void fall_back(std::string_view why);
+  void follow_key();
   void yield(std::string_view why);
   void stay(std::string_view why);
   Json report() const;
@@ -75,6 +76,7 @@ class Departure final : public Job {
   }
 
   Logbook& logbook_;
+  StreamKey& key_;
   Json arguments_;  // Of libvirt's `migrate`.
   std::string destination_;
   uint64_t request_ = 0;
@@ -88,7 +90,7 @@ class Departure final : public Job {
   bool owes_cont_ = false;  // It has been answered, and waits for the end of libvirt's job.
 
   std::optional<std::string> obstacle_;
-  bool is_supported_ = true;  // Its definition and flags.
+  bool awaits_key_ = false;
   bool has_sent_memory_ = false;
   bool is_state_kept_ = false;
 

@@ -330,8 +330,9 @@ TEST_F(Leaving, ASaveIsLeftToQemuInSilence) {
 TEST_F(Leaving, TheDefinitionOrTheFlagsLeadToQemusOwnMigrationWithTheReason) {
   auto expect_fallback = [&](const char* reason, Lines capabilities = {}) {
     migrate(std::move(capabilities));
-    EXPECT_THAT(to_qemu, ElementsAre("migrate"));
-    EXPECT_THAT(to_libvirt, ElementsAre("migrate ok"));
+    qemu_has_credentials("");
+    EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters", "migrate"));
+    EXPECT_THAT(to_libvirt, ElementsAre("setup", "migrate ok"));
     EXPECT_THAT(logged, HasSubstr(reason));
     EXPECT_FALSE(is_prepared);
   };
@@ -355,7 +356,7 @@ class Hindered : public Leaving, public testing::WithParamInterface<std::string>
     EXPECT_FALSE(may_pause);
   }
   void qemu_has_credentials(const char* id) {
-    qemu_sends({{"return", {{"tls-creds", id}}}, {"id", Job::kOwnId}});
+    Leaving::qemu_has_credentials(id);
     EXPECT_THAT(logged, HasSubstr(GetParam()));
     EXPECT_FALSE(is_prepared);
   }
@@ -392,9 +393,8 @@ TEST_P(Hindered, QemuDoesNotTakeOverAfterACancel) {
 TEST_P(Hindered, QemuTakesOverIfTheOperatorHasAllowedIt) {
   is_permitted = true;
   try_to_migrate();
-  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
-  EXPECT_THAT(logged, HasSubstr(GetParam()));
-  EXPECT_FALSE(is_prepared);
+  qemu_has_credentials("");
+  EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters", "migrate"));
 }
 
 TEST_F(Leaving, ARefusalLeadsToQemusOwnMigrationAsFarAsLibvirtHadTakenOurs) {
@@ -403,7 +403,9 @@ TEST_F(Leaving, ARefusalLeadsToQemusOwnMigrationAsFarAsLibvirtHadTakenOurs) {
   command("migrate-start-postcopy");
   progress.reason = "no agent there";
   agent_says(PAGEFERRY_PHASE_REFUSED);
-  EXPECT_THAT(to_qemu, ElementsAre("migrate", "migrate-start-postcopy"));
+  qemu_has_credentials("");
+  EXPECT_THAT(to_qemu,
+              ElementsAre("query-migrate-parameters", "migrate", "migrate-start-postcopy"));
   EXPECT_THAT(logged, HasSubstr("no agent there"));
   qemu_shows("active");
   EXPECT_EQ(to_libvirt.back(), "active");
@@ -415,6 +417,7 @@ TEST_F(Leaving, IfQemuThenRefusesTooTheMigrationFails) {
   is_permitted = true;
   migrate();
   agent_says(PAGEFERRY_PHASE_REFUSED);
+  qemu_has_credentials("");
   qemu_sends({{"error", {{"desc", "blocked"}}}, {"id", Job::kOwnId}});
   EXPECT_EQ(to_libvirt.back(), "failed");
   EXPECT_THAT(text_in(report(), "error-desc"), HasSubstr("blocked"));
@@ -424,7 +427,8 @@ TEST_F(Leaving, AnAgentThatNeverAnswersMayNotPauseTheVmLater) {
   is_permitted = true;
   migrate();
   wait(11s);
-  EXPECT_THAT(to_qemu, ElementsAre("migrate"));
+  qemu_has_credentials("");
+  EXPECT_THAT(to_qemu, ElementsAre("query-migrate-parameters", "migrate"));
   EXPECT_FALSE(may_pause);
   EXPECT_TRUE(wants_vm());
   forget();

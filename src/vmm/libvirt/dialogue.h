@@ -36,7 +36,9 @@ class Dialogue {
   void handle_resumed();
   void handle_review(const Review& review);
   void handle_stream();
-  void handle_key(const Result<std::string>& folder) { disk_copy_.handle_key(folder); }
+  // Whether a stream that comes has several connections.
+  bool is_parallel() const { return preferences_.is_parallel(); }
+  void handle_key(KeyUse use, const Result<Key>& key);
   void handle_exit() { logbook_.handle_exit(); }
   // Call this after any of the others. Returns when to call it again.
   Instant handle_time();
@@ -80,7 +82,7 @@ class Dialogue {
   std::string blocker_;
   bool needs_review_ = true;
   bool is_refused_ = false;
-  std::string told_refusal_;
+  vmm::Verdict told_verdict_;
   Logbook logbook_{domain_};
   std::string greeting_;
   bool negotiated_ = false;  // On libvirt's present connection.
@@ -88,6 +90,7 @@ class Dialogue {
 
   Preferences preferences_;
   DiskCopy disk_copy_{domain_, preferences_, logbook_};
+  StreamKey stream_key_{domain_, preferences_};
   JobToken token_;
   std::optional<Command> put_off_;  // Capabilities, which count if the token comes after them.
   std::optional<std::string> destination_;  // Of the descriptor that libvirt has named "migrate".

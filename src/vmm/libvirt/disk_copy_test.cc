@@ -16,7 +16,7 @@ Json node(const char* name = "migration-vda-storage") {
 }
 
 void qemu_answers(TestDomain& domain, Json reply = success()) {
-  reply["id"] = DiskCopy::kOwnId;
+  reply["id"] = MoveKey::id_for(KeyUse::kDisks);
   domain.qemu_sends(reply);
 }
 
@@ -28,11 +28,11 @@ TEST(DiskCopy, ASourceUsesOneKeyForAllDisksOfAMoveAndANewOneForTheNext) {
   TestDomain source(false);
   source.command("blockdev-add", node());
   EXPECT_EQ(source.to_qemu, Lines{});
-  source.dialogue.handle_key("/folder");
+  source.dialogue.handle_key(KeyUse::kDisks, Key{"/folder"});
   qemu_answers(source);
-  EXPECT_EQ(creds_passed(source), DiskCopy::kOwnId);
+  EXPECT_EQ(creds_passed(source), MoveKey::id_for(KeyUse::kDisks));
   source.command("blockdev-add", node("migration-vdb-storage"));
-  EXPECT_EQ(creds_passed(source), DiskCopy::kOwnId);
+  EXPECT_EQ(creds_passed(source), MoveKey::id_for(KeyUse::kDisks));
   source.set_capabilities({});
   qemu_answers(source);
   source.command("blockdev-add", node());
@@ -62,9 +62,11 @@ TEST(DiskCopy, OtherConnectionsAndServersAreLeftAsTheyAre) {
 TEST(DiskCopy, ASourceWithoutAKeyCopiesOnlyWithPermission) {
   const std::function<void(TestDomain&)> troubles[] = {
       [](TestDomain& source) { source.wait(1min); },
-      [](TestDomain& source) { source.dialogue.handle_key(fail("no agent answered")); },
       [](TestDomain& source) {
-        source.dialogue.handle_key("/folder");
+        source.dialogue.handle_key(KeyUse::kDisks, fail("no agent answered"));
+      },
+      [](TestDomain& source) {
+        source.dialogue.handle_key(KeyUse::kDisks, Key{"/folder"});
         qemu_answers(source, failure("no TLS"));
       }};
   // The file for what pageferry does not support is always there.
@@ -92,7 +94,7 @@ TEST(DiskCopy, ADestinationConfirmsAKeyOnceItsServerHasItAndDropsItAfterThePause
   destination.command("block-export-add");
   destination.set_capabilities({});
   destination.to_qemu.clear();
-  destination.dialogue.handle_key("/folder");
+  destination.dialogue.handle_key(KeyUse::kDisks, Key{"/folder"});
   destination.command("query-status");
   for (int step = 0; step < 3; ++step) qemu_answers(destination);
   EXPECT_EQ(destination.key_calls, Lines{"await"});
@@ -109,7 +111,7 @@ TEST(DiskCopy, ADestinationConfirmsAKeyOnceItsServerHasItAndDropsItAfterThePause
 TEST(DiskCopy, ADestinationCallsItsAgentAgainUntilItsServerStops) {
   TestDomain destination(true);
   destination.command("nbd-server-start", {{"addr", kAddress}});
-  destination.dialogue.handle_key(fail("the agent has gone"));
+  destination.dialogue.handle_key(KeyUse::kDisks, fail("the agent has gone"));
   destination.wait(1s);
   destination.command("nbd-server-stop");
   destination.wait(1s);
@@ -119,7 +121,7 @@ TEST(DiskCopy, ADestinationCallsItsAgentAgainUntilItsServerStops) {
 TEST(DiskCopy, ADestinationKeepsItsServerIfQemuCannotLoadTheKey) {
   TestDomain destination(true);
   destination.command("nbd-server-start", {{"addr", kAddress}});
-  destination.dialogue.handle_key("/folder");
+  destination.dialogue.handle_key(KeyUse::kDisks, Key{"/folder"});
   qemu_answers(destination, failure("no TLS"));
   EXPECT_EQ(destination.key_calls, (Lines{"await", "error", "drop"}));
   EXPECT_EQ(destination.to_qemu, (Lines{"nbd-server-start", "object-add"}));

@@ -11,17 +11,26 @@
 
 namespace pageferry::libvirt {
 
-// An operator creates this to allow a fallback to QEMU's own migration without TLS. It is not in
-// the agent's configuration, since it must hold while no agent runs.
+// An operator creates this to allow QEMU's own migration in the clear when the agents give no key.
+// It is not in the agent's configuration, since it must hold while no agent runs.
 // With it a domain still moves if either host lacks an agent, and there is no gain in speed to
 // measure. It is off because whoever can disturb the agents could then have memory sent in the
 // clear. Create it only while a fleet is partly converted, on a network that is trusted. See
 // journal/decisions/libvirt-proxy.md.
 inline constexpr const char* kPermissionFile = "/etc/pageferry/allow-cleartext-fallback";
-// The same, but only for a definition or a flag that pageferry does not support, in which nobody on
-// the network has a say. See journal/decisions/safe-defaults.md.
+// The same, but only for a domain with private memory, or with another definition or flag that
+// calls for QEMU's own migration. See journal/decisions/safe-defaults.md.
 inline constexpr const char* kUnsupportedPermissionFile =
     "/etc/pageferry/allow-cleartext-unsupported";
+
+// A move has a key for each.
+enum class KeyUse : uint8_t { kDisks, kStream };
+
+// A key that this QEMU has been given.
+struct Key {
+  std::string folder;
+  bool lacks_postcopy = false;  // The destination's QEMU cannot do the permitted postcopy.
+};
 
 // A copy of a pageferry_progress.
 struct Progress {
@@ -32,10 +41,10 @@ struct Progress {
   std::string reason;
 };
 
-// Whether pageferry would carry the domain.
+// How the domain would move, whatever the operator has permitted.
 struct Review {
-  std::string refusal;            // Empty if it would.
-  bool is_of_definition = false;  // As for Domain::check_definition().
+  vmm::Verdict verdict;
+  bool is_of_definition = false;  // Domain::check_definition() fails.
 };
 
 // All that the dialogue with libvirt does to the world. Only the proxy's thread calls it. A call
@@ -66,16 +75,18 @@ class Domain {
   virtual std::string resolve(const std::string& address) = 0;
   // Asks the agent for the key of a move to that IP address. Without one, it awaits the key of a
   // move to here. The answer goes to Dialogue::handle_key().
-  virtual Result<> ask_for_key(const std::optional<std::string>& destination) = 0;
+  virtual Result<> ask_for_key(KeyUse use, const std::optional<std::string>& destination) = 0;
   // A destination tells its agent, and so the source, whether QEMU uses the key now.
-  virtual void confirm_key(const Result<>& taken) = 0;
+  virtual void confirm_key(KeyUse use, const Result<Key>& taken) = 0;
   // Stops asking, and deletes the key's folder.
-  virtual void drop_key() = 0;
+  virtual void drop_key(KeyUse use) = 0;
   // Fails if the domain was started with something that pageferry cannot move, such as private
   // memory. Neither the guest, an agent nor the network has a say in this.
   virtual Result<> check_definition() = 0;
-  // Begins that check and those of prepare_to_leave() that change nothing, without waiting. The
-  // result goes to Dialogue::handle_review(). Returns false if it cannot begin yet.
+  // Fails if QEMU's own migration might crash the domain or spoil a disk.
+  virtual Result<> check_hazards() = 0;
+  // Begins those checks and the ones of prepare_to_leave() that change nothing, without waiting.
+  // The result goes to Dialogue::handle_review(). Returns false if it cannot begin yet.
   virtual bool review() = 0;
   // Whether the file kPermissionFile exists.
   virtual bool may_fall_back_in_the_clear() = 0;
@@ -91,10 +102,11 @@ class Domain {
 
   // Whether libvirt restores an image of await-domain's, which holds no VM, from this URI.
   virtual bool is_placeholder(const std::string& uri) = 0;
-  // Tells the agent that the VM may come, and listens at "host:port", if any, in QEMU's place. If
-  // the source sends anything there, Dialogue::handle_stream() is called. Discards are held off
-  // until finish().
-  virtual Result<> await_vm(const std::optional<std::string>& address) = 0;
+  // Listens at "host:port" in QEMU's place, until finish(). If the source's QEMU begins a stream
+  // there, Dialogue::handle_stream() is called.
+  virtual Result<> listen(const std::string& address) = 0;
+  // Tells the agent that the VM may come. Discards are held off until finish().
+  virtual Result<> await_vm() = 0;
   // The agent has begun.
   virtual void prepare_to_load() = 0;
   // Until this, a VM that is handed over is not resumed, so that its source goes on keeping it.
@@ -104,6 +116,10 @@ class Domain {
   virtual Result<> take_disks() = 0;
   // Undoes await_vm(), and sends the source's connection to QEMU with this line.
   virtual void give_stream_to_qemu(std::string_view line) = 0;
+  // The same for a stream that is parallel, in two steps. The first undoes await_vm(), but keeps
+  // the listener beyond finish(). The second is as MigrationPort::replace_listener().
+  virtual void keep_listener() = 0;
+  virtual Result<> give_listener_to_qemu(uint16_t qemus_port) = 0;
   // QEMU's own migration has brought the VM, which can now be attached like one that was booted.
   virtual void adopt_vm() = 0;
   // Fails if the VM runs elsewhere, and otherwise keeps it from starting there until adopt_vm().

@@ -38,6 +38,16 @@ void Job::end(bool yields) {
   domain_.finish();
 }
 
+// Whoever can reset the agents' port can keep a key away. So the narrower file counts only for what
+// nobody on the network has a say in.
+Permission permission_for(Domain& domain, const Preferences& preferences) {
+  const bool is_supported =
+      preferences.check_flags() && !preferences.is_parallel() && domain.check_definition();
+  return {.is_given = domain.may_fall_back_in_the_clear() ||
+                      (!is_supported && domain.may_send_unsupported_in_the_clear()),
+          .file = is_supported ? kPermissionFile : kUnsupportedPermissionFile};
+}
+
 void log_fallback(Domain& domain, std::string_view why) {
   domain.log(fmt::format("QEMU's own migration is used, because {}", why));
 }

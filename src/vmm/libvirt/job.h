@@ -76,6 +76,13 @@ class Job {
   bool yielded_ = false;
 };
 
+// Whether the operator lets a move that gets no key go in the clear.
+struct Permission {
+  bool is_given;
+  const char* file;  // The narrowest that would give it.
+};
+Permission permission_for(Domain& domain, const Preferences& preferences);
+
 // Says why in the domain's log.
 void log_fallback(Domain& domain, std::string_view why);
 

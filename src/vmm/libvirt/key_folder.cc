@@ -36,15 +36,18 @@ Result<> write_secret(const std::string& path, std::string_view text) {
 
 }  // namespace
 
-Result<> KeyFolder::ask(const std::optional<std::string>& destination) {
+Result<> KeyFolder::ask(KeyUse use, const std::optional<std::string>& destination) {
   drop();
   socket_ = PF_TRY(vmm::connect_to_agent(vmm::key_socket_beside(qemu::usual_vmm_socket())));
-  PF_TRY(send(socket_, KeyMessage{destination ? kAsk : kAwait, destination.value_or("")}));
+  PF_TRY(send(socket_, KeyMessage{.kind = destination ? kAsk : kAwait,
+                                  .text = destination.value_or(""),
+                                  .is_for_stream = use == KeyUse::kStream}));
   is_asking_ = true;
   return {};
 }
 
-std::optional<Result<std::string>> KeyFolder::advance() {
+std::optional<Result<Key>> KeyFolder::advance() {
+  if (!is_asking_) return std::nullopt;  // It has been dropped since the poll.
   const Result<std::optional<KeyMessage>> received = vmm::receive_key_message(socket_);
   const std::optional<KeyMessage> message =
       received ? *received : KeyMessage{kError, received.error().message};
@@ -52,8 +55,9 @@ std::optional<Result<std::string>> KeyFolder::advance() {
   is_asking_ = false;
   if (message->kind != kKey) return fail("{}", message->text);
   Result<std::string> folder = store(message->text);
-  if (!folder) confirm(std::unexpected(folder.error()));
-  return folder;
+  if (folder) return Key{*folder, message->lacks_postcopy};
+  confirm(std::unexpected(folder.error()));
+  return std::unexpected(folder.error());
 }
 
 // libvirt makes the domain's own folder the home of its QEMU.
@@ -68,9 +72,10 @@ Result<std::string> KeyFolder::store(const std::string& key) {
   return folder;
 }
 
-void KeyFolder::confirm(const Result<>& taken) {
+void KeyFolder::confirm(const Result<Key>& taken) {
   std::ignore =
-      send(socket_, taken ? KeyMessage{kReady} : KeyMessage{kError, taken.error().message});
+      send(socket_, taken ? KeyMessage{.kind = kReady, .lacks_postcopy = taken->lacks_postcopy}
+                          : KeyMessage{kError, taken.error().message});
 }
 
 void KeyFolder::drop() {

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "os/fd.h"
+#include "vmm/libvirt/domain.h"
 
 namespace pageferry::libvirt {
 
@@ -16,11 +17,11 @@ namespace pageferry::libvirt {
 // waits. Domain has the contracts.
 class KeyFolder {
  public:
-  Result<> ask(const std::optional<std::string>& destination);
+  Result<> ask(KeyUse use, const std::optional<std::string>& destination);
   pollfd poll_request() const { return {is_asking_ ? socket_.get() : -1, POLLIN}; }
-  // Call this when that is ready. Returns the folder, or nothing if the agent has yet to answer.
-  std::optional<Result<std::string>> advance();
-  void confirm(const Result<>& taken);
+  // Call this when that is ready. Returns the key, or nothing if the agent has yet to answer.
+  std::optional<Result<Key>> advance();
+  void confirm(const Result<Key>& taken);
   void drop();
 
  private:

@@ -21,6 +21,7 @@ class Logging : public testing::Test, protected TestDomain {
   void migrate_natively(std::initializer_list<const char*> statuses) {
     definition = fail("its memory is private");
     migrate();
+    qemu_has_credentials("");
     for (const char* status : statuses) qemu_shows(status);
   }
   void end_qemu() {
@@ -50,6 +51,7 @@ TEST_F(Logging, TellsARefusalFromAFallback) {
 
   is_permitted = true;
   migrate();
+  qemu_has_credentials("");
   EXPECT_EQ(std::pair(last().is_qemus, last().stage), std::pair(true, kCopying));
   EXPECT_EQ(last().obstacle, "no agent answers");
   EXPECT_EQ(last().destination, "10.0.0.2");

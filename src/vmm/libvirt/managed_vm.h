@@ -34,6 +34,7 @@ class ManagedVm final : private qemu::Manager {
   Result<> steer(const pageferry_orders& orders);
   void await_settings();
   Result<> check_definition();
+  Result<> check_hazards();
   bool review();
   Result<uint64_t> prepare_to_leave(bool needs_no_log);
   bool forbid_pause();
@@ -68,14 +69,17 @@ class ManagedVm final : private qemu::Manager {
   Result<> open(Fd monitor);
   Result<> attach(bool incoming);
   Result<> check_movable();
+  Result<> find_hazards();
+  Review judge();
   bool refuses_definition() const { return adapter_ && adapter_->machine.refuses_definition(); }
   std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;
   qemu::Gate gate_;
   qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
-  std::future<void> background_;  // It has the next three to itself.
+  std::future<void> background_;  // It has the next four to itself.
   Result<> opened_;
+  std::optional<qemu::Monitor> monitor_;  // The machine's, which answers even if that is refused.
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
   bool holds_discards_ = false;

@@ -1,9 +1,12 @@
 #include "vmm/libvirt/migration_port.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <unistd.h>
 
 #include <array>
+#include <filesystem>
 #include <memory>
 
 namespace pageferry::libvirt {
@@ -29,6 +32,16 @@ std::string as_text(const sockaddr* address, socklen_t size) {
   std::array<char, NI_MAXHOST> host{};
   int error = ::getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   return error == 0 ? host.data() : "";
+}
+
+bool listens_on_loopback(int socket, uint16_t port) {
+  int listens = 0;
+  sockaddr_in address{};
+  socklen_t flag_size = sizeof listens, size = sizeof address;
+  return ::getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &flag_size) == 0 &&
+         listens != 0 && ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+         address.sin_family == AF_INET && ntohl(address.sin_addr.s_addr) == INADDR_LOOPBACK &&
+         ntohs(address.sin_port) == port;
 }
 
 }  // namespace
@@ -60,7 +73,7 @@ Result<MigrationPort> MigrationPort::listen(const std::string& address) {
   ::setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
   ::setsockopt(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
   if (::bind(listener.get(), found->ai_addr, found->ai_addrlen) != 0 ||
-      ::listen(listener.get(), 1) != 0) {
+      ::listen(listener.get(), SOMAXCONN) != 0) {
     return fail_errno("listening at {}", address);
   }
   return MigrationPort(std::move(listener));
@@ -73,6 +86,16 @@ Fd MigrationPort::advance() {
     connected_ = true;
   }
   return {};
+}
+
+Result<> MigrationPort::replace_listener(uint16_t port) {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int other = std::stoi(entry.path().filename());
+    if (other == socket_.get() || !listens_on_loopback(other, port)) continue;
+    if (::dup3(socket_.get(), other, O_CLOEXEC) < 0) return fail_errno("giving QEMU the listener");
+    return {};
+  }
+  return fail("QEMU does not listen for the migration");
 }
 
 }  // namespace pageferry::libvirt

@@ -26,6 +26,11 @@ class MigrationPort {
   // Call this when that is ready. Returns the connection once the source has sent on it or hung up.
   Fd advance();
 
+  // In place of advance(), for a source that makes several connections. QEMU takes a connection
+  // from outside, but no listener. So this listener, with those that wait at it, takes the place of
+  // the one that this process has on that port of 127.0.0.1.
+  Result<> replace_listener(uint16_t port);
+
  private:
   explicit MigrationPort(Fd listener) : socket_(std::move(listener)) {}
 

@@ -5,11 +5,13 @@
 namespace pageferry::libvirt {
 namespace {
 
-constexpr std::string_view kHonoured[] = {"auto-converge",       "events",
-                                          "late-block-activate", "pause-before-switchover",
-                                          "postcopy-ram",        "return-path"};
-// Only a flag of the move turns these on: --parallel, --compressed and --rdma-pin-all.
-constexpr const char* kChosen[] = {"multifd", "compress", "xbzrle", "rdma-pin-all"};
+// --parallel and --zerocopy only tune QEMU's own stream. The agents have several connections
+// anyway.
+constexpr std::string_view kHonoured[] = {
+    "auto-converge",           "events",       "late-block-activate", "multifd",
+    "pause-before-switchover", "postcopy-ram", "return-path",         "zero-copy-send"};
+// Only a flag of the move turns these on: --compressed and --rdma-pin-all.
+constexpr const char* kChosen[] = {"compress", "xbzrle", "rdma-pin-all"};
 // Where QEMU has these, libvirt turns them on by itself. They only tune QEMU's own stream.
 constexpr std::string_view kHidden[] = {"postcopy-preempt", "switchover-ack"};
 

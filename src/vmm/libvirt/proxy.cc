@@ -46,6 +46,8 @@ class Proxy final : private Domain {
  private:
   bool take_turn();
   void serve_libvirt(bool may_accept);
+  void follow_port();
+  KeyFolder& key_for(KeyUse use) { return use == KeyUse::kDisks ? disks_key_ : stream_key_; }
 
   Instant now() override { return pageferry::now(); }
   void log(std::string_view text) override { qemu::say(text); }
@@ -60,12 +62,13 @@ class Proxy final : private Domain {
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
   std::string resolve(const std::string& address) override { return first_address_of(address); }
-  Result<> ask_for_key(const std::optional<std::string>& destination) override {
-    return key_.ask(destination);
+  Result<> ask_for_key(KeyUse use, const std::optional<std::string>& destination) override {
+    return key_for(use).ask(use, destination);
   }
-  void confirm_key(const Result<>& taken) override { key_.confirm(taken); }
-  void drop_key() override { key_.drop(); }
+  void confirm_key(KeyUse use, const Result<Key>& taken) override { key_for(use).confirm(taken); }
+  void drop_key(KeyUse use) override { key_for(use).drop(); }
   Result<> check_definition() override { return vm_.check_definition(); }
+  Result<> check_hazards() override { return vm_.check_hazards(); }
   bool review() override { return vm_.review(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
   bool may_send_unsupported_in_the_clear() override {
@@ -77,12 +80,15 @@ class Proxy final : private Domain {
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
   bool is_placeholder(const std::string& uri) override;
-  Result<> await_vm(const std::optional<std::string>& address) override;
+  Result<> listen(const std::string& address) override;
+  Result<> await_vm() override;
   void prepare_to_load() override { vm_.prepare_to_load(); }
   void allow_taking() override { vm_.allow_taking(); }
   void restore_settings() override { vm_.restore_settings(); }
   Result<> take_disks() override { return vm_.take_disks(); }
   void give_stream_to_qemu(std::string_view line) override;
+  void keep_listener() override;
+  Result<> give_listener_to_qemu(uint16_t qemus_port) override;
   void adopt_vm() override { vm_.adopt_vm(); }
   Result<> take_for_restore() override { return vm_.take_for_restore(); }
   bool follow_memory() override { return vm_.follow_memory(); }
@@ -95,8 +101,10 @@ class Proxy final : private Domain {
   bool is_called_ = false;  // libvirt waits at the listener.
   Fd commands_fd_;          // What came with libvirt's present command.
   std::optional<MigrationPort> port_;
+  std::optional<MigrationPort> kept_port_;
   Fd connection_;  // libvirt's, to the other QEMU.
-  KeyFolder key_;
+  KeyFolder disks_key_;
+  KeyFolder stream_key_;
   qemu::Teller teller_;
   ManagedVm vm_;
   Dialogue dialogue_;
@@ -138,20 +146,27 @@ bool Proxy::take_turn() {
                   qemu_.poll_request(true),
                   vm_.poll_request(),
                   {is_called_ ? -1 : listener_.get(), POLLIN},
-                  key_.poll_request()};
+                  disks_key_.poll_request(),
+                  stream_key_.poll_request()};
   wait_for(fds, is_called_ && is_ready && !libvirt_ ? now() : deadline);
   if (fds[4].revents != 0) {
     is_called_ = true;
     dialogue_.handle_hang_up();
   }
   qemu_.flush();
-  if (fds[1].revents != 0 && (connection_ = port_->advance())) {
-    port_.reset();
-    dialogue_.handle_stream();
+  if (fds[1].revents != 0) follow_port();
+  for (auto [use, ready] : {std::pair(KeyUse::kDisks, fds[5]), {KeyUse::kStream, fds[6]}}) {
+    if (auto key = ready.revents != 0 ? key_for(use).advance() : std::nullopt)
+      dialogue_.handle_key(use, *key);
   }
-  if (auto folder = fds[5].revents != 0 ? key_.advance() : std::nullopt)
-    dialogue_.handle_key(*folder);
   return true;
+}
+
+// libvirt makes no connection for a parallel move, so any is QEMU's.
+void Proxy::follow_port() {
+  if (!dialogue_.is_parallel() && !(connection_ = port_->advance())) return;
+  dialogue_.handle_stream();
+  port_.reset();
 }
 
 void Proxy::serve_libvirt(bool may_accept) {
@@ -193,11 +208,13 @@ bool Proxy::is_placeholder(const std::string& uri) {
          std::ranges::equal(start, kPlaceholder);
 }
 
-Result<> Proxy::await_vm(const std::optional<std::string>& address) {
-  std::optional<MigrationPort> port;
-  if (address) port = PF_TRY(MigrationPort::listen(*address));
+Result<> Proxy::listen(const std::string& address) {
+  port_ = PF_TRY(MigrationPort::listen(address));
+  return {};
+}
+
+Result<> Proxy::await_vm() {
   Result<> waiting = vm_.await_vm();
-  if (waiting) port_ = std::move(port);
   if (!waiting) vm_.finish();
   return waiting;
 }
@@ -205,6 +222,16 @@ Result<> Proxy::await_vm(const std::optional<std::string>& address) {
 void Proxy::give_stream_to_qemu(std::string_view line) {
   vm_.stop_waiting();
   qemu_.send(line, std::move(connection_));
+}
+
+void Proxy::keep_listener() {
+  vm_.stop_waiting();
+  kept_port_ = std::exchange(port_, {});
+}
+
+Result<> Proxy::give_listener_to_qemu(uint16_t qemus_port) {
+  std::optional<MigrationPort> port = std::exchange(kept_port_, {});
+  return port ? port->replace_listener(qemus_port) : Result<>();
 }
 
 void Proxy::finish() {

@@ -49,6 +49,10 @@ class TestDomain : private Domain {
     dialogue.handle_progress(progress);
     settle();
   }
+  // It answers a departure that has asked for its TLS credentials.
+  void qemu_has_credentials(const char* id) {
+    qemu_sends({{"return", {{"tls-creds", id}}}, {"id", Job::kOwnId}});
+  }
   void wait(Duration time) {
     now_ += time;
     settle();
@@ -68,6 +72,9 @@ class TestDomain : private Domain {
   Json qemus_reply = success();
   std::optional<std::string> peer = "10.0.0.2";
   Result<> definition;
+  Result<> hazards;
+  bool gives_stream_key = false;
+  bool is_permitted_if_unsupported = true;
   bool is_permitted = false;
   Result<> movable;
   Result<> agent;
@@ -79,11 +86,13 @@ class TestDomain : private Domain {
   Lines to_libvirt;
   Lines to_qemu;
   Lines key_calls;  // The destination that was asked for, or "await", "ready", "error", "drop".
+  Lines stream_key_calls;
   std::vector<uint64_t> passes;  // That libvirt was told of.
   int questions_for_blockers = 0;
   vmm::Facts facts;
   Json last_reply;
   Json last_passed;
+  Json last_sent;  // To QEMU, by either.
   std::string logged;
   pageferry_orders orders{};
   bool is_prepared = false;  // And not finished.
@@ -117,6 +126,7 @@ class TestDomain : private Domain {
       ++questions_for_blockers;
     } else {
       to_qemu.push_back(text_in(command, "execute"));
+      last_sent = std::move(command);
     }
   }
   void tell(const std::function<void(vmm::Facts&)>& change) override { change(facts); }
@@ -128,17 +138,19 @@ class TestDomain : private Domain {
   void await_settings() override {}
   std::optional<std::string> keep_connection() override { return peer; }
   std::string resolve(const std::string& /*address*/) override { return peer.value_or(""); }
-  Result<> ask_for_key(const std::optional<std::string>& destination) override {
-    key_calls.push_back(destination.value_or("await"));
-    return agent;
+  Lines& calls_for(KeyUse use) { return use == KeyUse::kDisks ? key_calls : stream_key_calls; }
+  Result<> ask_for_key(KeyUse use, const std::optional<std::string>& destination) override {
+    calls_for(use).push_back(destination.value_or("await"));
+    return use == KeyUse::kDisks || gives_stream_key ? agent : fail("no key");
   }
-  void confirm_key(const Result<>& taken) override {
-    key_calls.emplace_back(taken ? "ready" : "error");
+  void confirm_key(KeyUse use, const Result<Key>& taken) override {
+    calls_for(use).emplace_back(!taken ? "error" : taken->lacks_postcopy ? "no postcopy" : "ready");
   }
-  void drop_key() override { key_calls.emplace_back("drop"); }
+  void drop_key(KeyUse use) override { calls_for(use).emplace_back("drop"); }
   Result<> check_definition() override { return definition; }
+  Result<> check_hazards() override { return hazards; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
-  bool may_send_unsupported_in_the_clear() override { return true; }
+  bool may_send_unsupported_in_the_clear() override { return is_permitted_if_unsupported; }
   Result<uint64_t> prepare_to_leave(bool /*needs_no_log*/) override {
     PF_TRY(movable);
     is_prepared = may_pause = true;
@@ -149,7 +161,8 @@ class TestDomain : private Domain {
     return !pause_has_begun;
   }
   bool is_placeholder(const std::string& uri) override { return uri == "fd:placeholder"; }
-  Result<> await_vm(const std::optional<std::string>& /*address*/) override {
+  Result<> listen(const std::string& /*address*/) override { return {}; }
+  Result<> await_vm() override {
     is_prepared = movable.has_value();
     return movable;
   }
@@ -162,6 +175,8 @@ class TestDomain : private Domain {
     return disks;
   }
   void give_stream_to_qemu(std::string_view line) override { send_to_qemu(line); }
+  void keep_listener() override {}
+  Result<> give_listener_to_qemu(uint16_t /*qemus_port*/) override { return {}; }
   Result<> take_for_restore() override { return {}; }
   void adopt_vm() override { is_adopted = true; }
   bool review() override { return true; }

@@ -58,6 +58,30 @@ Result<std::string> controller_of(Monitor& monitor, const std::string& path) {
   return PF_TRY(monitor.execute("qom-get", where)).get<std::string>();
 }
 
+// Stopping a VM does not end all of its requests. With one left, other controllers abort QEMU as it
+// saves them, crash it once it has loaded them, or never answer the guest. See
+// journal/bugs/qemu/busy-controllers-crashed-the-destination.md before you add one.
+Result<> check_controllers(Monitor& monitor) {
+  for (const char* parent : kDevicePaths) {
+    for (const Child& device : PF_TRY(children_of(monitor, parent))) {
+      if (device.type.starts_with("virtio-") || device.type == "mptsas1068") continue;
+      std::string path = fmt::format("{}/{}", parent, device.id);
+      // It queues its answers for disks that are not there too.
+      if (device.type != "pvscsi" && !PF_TRY(has_scsi_devices(monitor, path))) continue;
+      std::string controller = device.type;
+      if (device.type == "usb-storage" || device.type == "usb-bot") {
+        controller = PF_TRY(controller_of(monitor, path));
+        if (controller.contains("xhci") || controller.contains("ehci")) continue;
+      }
+      return fail(kRefused,
+                  "QEMU is not known to move a VM safely while its {} controller is busy. Put that "
+                  "controller's disks on virtio-scsi, and remove it",
+                  controller);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<Child>> children_of(Monitor& monitor, std::string_view path) {
@@ -99,9 +123,6 @@ Result<> check_no_blockers(Monitor& monitor) {
   return {};
 }
 
-// Stopping a VM does not end all of its requests. With one left, other controllers abort QEMU as it
-// saves them, crash it once it has loaded them, or never answer the guest. See
-// journal/bugs/qemu/busy-controllers-crashed-the-destination.md before you add one.
 Result<> check_can_be_saved(Monitor& monitor) {
   for (const char* parent : kDevicePaths) {
     for (const Child& device : PF_TRY(children_of(monitor, parent))) {
@@ -116,22 +137,14 @@ Result<> check_can_be_saved(Monitor& monitor) {
                     "the watchdog of an external BMC could reset the VM while it waits for memory. "
                     "Use ipmi-bmc-sim in place of ipmi-bmc-extern");
       }
-      if (device.type.starts_with("virtio-") || device.type == "mptsas1068") continue;
-      std::string path = fmt::format("{}/{}", parent, device.id);
-      // It queues its answers for disks that are not there too.
-      if (device.type != "pvscsi" && !PF_TRY(has_scsi_devices(monitor, path))) continue;
-      std::string controller = device.type;
-      if (device.type == "usb-storage" || device.type == "usb-bot") {
-        controller = PF_TRY(controller_of(monitor, path));
-        if (controller.contains("xhci") || controller.contains("ehci")) continue;
-      }
-      return fail(kRefused,
-                  "QEMU is not known to move a VM safely while its {} controller is busy. Put that "
-                  "controller's disks on virtio-scsi, and remove it",
-                  controller);
     }
   }
-  return {};
+  return check_controllers(monitor);
+}
+
+Result<> check_any_mover_is_safe(Monitor& monitor) {
+  PF_TRY(check_controllers(monitor));
+  return check_no_jobs(monitor, /*managed=*/true);
 }
 
 Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {

@@ -45,6 +45,9 @@ Result<> check_no_blockers(Monitor& monitor);
 // Refuses a machine at whose save QEMU may abort. It may run, and its user may mend it.
 Result<> check_can_be_saved(Monitor& monitor);
 
+// Refuses a manager's machine that QEMU's own migration might harm, too.
+Result<> check_any_mover_is_safe(Monitor& monitor);
+
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
 // is allowed only under a manager, which holds off discards during a move.
