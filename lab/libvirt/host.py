@@ -160,6 +160,13 @@ class LibvirtHost:
     def allow_cleartext_fallback(self):
         (self.folder / "etc/pageferry/allow-cleartext-fallback").touch()
 
+    def share_small_pages(self):
+        """Mounts the package's tmpfs. Without it, a domain's small pages stay private."""
+        inside = ["nsenter", "-t", str(self._init), "--mount"]
+        options = f"size=0,huge=always,mode=1730,gid={QEMU_UID},nosuid,nodev,noexec"
+        mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", options, "none", "/run/pageferry.memory"]
+        subprocess.run([*inside, *mount], check=True)
+
     def replace_file(self, path, file):
         """The daemons here, and their QEMUs, find that file at `path`."""
         inside = ["nsenter", "-t", str(self._init), "--mount"]

@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 pageferry_library(libvirt
   SOURCES arrival.cc command_line.cc departure.cc dialogue.cc disk_copy.cc job.cc job_token.cc
           key_folder.cc launch.cc line_socket.cc logbook.cc migration_port.cc move_key.cc
-          preferences.cc stream_key.cc
+          preferences.cc sharing.cc stream_key.cc
   LINKS pf_qemu pf_vmm nlohmann_json::nlohmann_json)
 
 # The proxy is part of the adapter.
@@ -19,4 +19,4 @@ install(TARGETS emulator)
 
 pageferry_test(libvirt
   SOURCES arrival_test.cc command_line_test.cc departure_test.cc disk_copy_test.cc
-          logbook_test.cc sockets_test.cc stream_key_test.cc)
+          logbook_test.cc sharing_test.cc sockets_test.cc stream_key_test.cc)

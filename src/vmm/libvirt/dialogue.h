@@ -59,6 +59,7 @@ class Dialogue {
   Answer answer_incoming(const Json& arguments);
   Answer answer_capabilities(Command& command);
   Answer answer_parameters(Command& command);
+  void share_plugged_memory(Command& command);
   void set_capabilities(Command& command);
   void note_preferences(const Command& command, bool was_refused);
   void handle_event(const Json& event, const std::string& line);

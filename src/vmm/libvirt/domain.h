@@ -83,6 +83,8 @@ class Domain {
   // Fails if the domain was started with something that pageferry cannot move, such as private
   // memory. Neither the guest, an agent nor the network has a say in this.
   virtual Result<> check_definition() = 0;
+  // Whether the emulator has shared memory that the definition has private.
+  virtual bool has_shared_private_memory() = 0;
   // Fails if QEMU's own migration might crash the domain or spoil a disk.
   virtual Result<> check_hazards() = 0;
   // Begins those checks and the ones of prepare_to_leave() that change nothing, without waiting.

@@ -9,6 +9,7 @@
 #include "os/reboot_notice.h"
 #include "vmm/boot_question.h"
 #include "vmm/libvirt/domain.h"
+#include "vmm/libvirt/sharing.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/launch/teller.h"
 
@@ -50,12 +51,15 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
     return exec_without_proxy(std::move(command), found.error().message);
   }
 
+  const Result<bool> shared = share_memory(command, SmallPages::of_this_host());
+  if (!shared) qemu::say({"the domain's memory stays private: ", shared.error().message});
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
   qemu::preload(adapter, kOrders,
-                fmt::format("{} {} {:d} {} {} {}", domain->name, domain->ticket, domain->incoming,
-                            domain->listener, for_libvirt.ours.get(), for_adapter.ours.get()));
+                fmt::format("{} {} {:d} {} {} {} {:d}", domain->name, domain->ticket,
+                            domain->incoming, domain->listener, for_libvirt.ours.get(),
+                            for_adapter.ours.get(), shared.value_or(false)));
   return qemu::exec(std::move(command));
 }
 
@@ -64,7 +68,7 @@ std::optional<Orders> take_orders() {
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
   if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor)) {
+        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory)) {
     return {};
   }
   for (int fd : {domain.listener, orders.libvirt_monitor, orders.adapter_monitor}) {

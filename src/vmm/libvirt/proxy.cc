@@ -32,6 +32,7 @@ class Proxy final : private Domain {
   explicit Proxy(const Orders& orders)
       : listener_(orders.domain.listener),
         qemu_socket_(orders.libvirt_monitor),
+        has_shared_memory_(orders.has_shared_memory),
         teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor)),
         dialogue_(*this, orders.domain.incoming) {
@@ -68,6 +69,7 @@ class Proxy final : private Domain {
   void confirm_key(KeyUse use, const Result<Key>& taken) override { key_for(use).confirm(taken); }
   void drop_key(KeyUse use) override { key_for(use).drop(); }
   Result<> check_definition() override { return vm_.check_definition(); }
+  bool has_shared_private_memory() override { return has_shared_memory_; }
   Result<> check_hazards() override { return vm_.check_hazards(); }
   bool review() override { return vm_.review(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }
@@ -96,6 +98,7 @@ class Proxy final : private Domain {
 
   const Fd listener_;
   const int qemu_socket_;
+  const bool has_shared_memory_;
   LineSocket qemu_{Fd(qemu_socket_)};
   std::optional<LineSocket> libvirt_;
   bool is_called_ = false;  // libvirt waits at the listener.

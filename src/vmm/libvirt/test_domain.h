@@ -148,6 +148,7 @@ class TestDomain : private Domain {
   }
   void drop_key(KeyUse use) override { calls_for(use).emplace_back("drop"); }
   Result<> check_definition() override { return definition; }
+  bool has_shared_private_memory() override { return false; }
   Result<> check_hazards() override { return hazards; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
   bool may_send_unsupported_in_the_clear() override { return is_permitted_if_unsupported; }

@@ -162,7 +162,8 @@ Result<std::vector<Backend>> list_backends(Monitor& monitor, bool managed) {
       return fail(kRefused,
                   "the memory backend {} is private, so the agent cannot reach it. Use {}",
                   backends.back().id,
-                  managed ? "<access mode='shared'/> in <memoryBacking>"
+                  managed ? "<access mode='shared'/> in <memoryBacking>, or see in the domain's "
+                            "log why its memory was not shared as it started"
                           : "-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine "
                             "memory-backend=ram");
     }
