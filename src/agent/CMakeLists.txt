@@ -67,6 +67,7 @@ pageferry_library(agent
     libvirt/order_file.cc libvirt/ordered_move.cc
     libvirt/postcopy_end.cc
     libvirt/postcopy_orders.cc
+    libvirt/verdicts.cc
     membership/disk_store.cc
     membership/fleet_member.cc membership/former_sockets.cc
     membership/foreign_vms.cc

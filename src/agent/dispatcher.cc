@@ -6,6 +6,7 @@
 #include "agent/dry_run/agreement.h"
 #include "agent/dry_run/dry_run.h"
 #include "agent/host/resources/headroom.h"
+#include "agent/libvirt/domains.h"
 #include "agent/requests.h"
 #include "base/move_id.h"
 #include "core/ownership/staleness.h"
@@ -48,13 +49,14 @@ Result<v1::Prediction> Dispatcher::dry_run(const v1::DryRunRequest& request,
   PF_TRY(door_.check_stays_up());
   PF_TRY(roster_.check_room(Role::kSource));
   PF_TRY(check_headroom_for_migration(roster_.under_way().size()));
-  Vm vm = PF_TRY(host_.vms.find_running(name));
-  if (vm->is_managed()) {
-    return fail(kRefused,
-                "the move of {} cannot be predicted: its manager, such as libvirt, chooses how it "
-                "goes, and starts the VMM at the destination only then",
-                name);
+  Result<Vm> attached = host_.vms.find_running(name);
+  if (!attached && attached.error().kind == kNotFound) {
+    for (const v1::Vm& domain :
+         Domains(host_.config.libvirt.run_dir).list().value_or(std::vector<v1::Vm>())) {
+      if (domain.name() == name) return predict_fit(host_, record, domain, is_wanted);
+    }
   }
+  Vm vm = PF_TRY(std::move(attached));
   PF_TRY(check_is_not_left_paused(vm));
 
   // It makes way for a real migration, and does not keep the memory of a VM that has gone.

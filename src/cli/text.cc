@@ -307,20 +307,33 @@ std::string hindrance_of(const v1::Vm& domain) {
                      domain.refusal());
 }
 
+std::string word_for(const v1::Vm::Verdict& verdict) {
+  constexpr const char* kWords[] = {"unknown", "pageferry", "postcopy only", "QEMU's own",
+                                    "cannot move"};
+  return kWords[v1::Vm::Verdict::Kind_IsValid(verdict.kind()) ? verdict.kind() : 0];
+}
+
+std::string explanation_of(std::string_view vm, const v1::Vm::Verdict& verdict) {
+  if (verdict.reason().empty()) return "";
+  const std::string remedy = verdict.remedy().empty() ? "" : " " + verdict.remedy() + ".";
+  return fmt::format("{}: {}, because {}.{}\n", vm, word_for(verdict), verdict.reason(), remedy);
+}
+
 std::string table(const v1::ListVmsResponse& list) {
   std::string doubt =
       list.has_unaccounted() ? fmt::format("There may be more: {}.\n", list.unaccounted()) : "";
   if (list.vms().empty()) return "No VMM is attached.\n" + doubt;
-  std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY"}};
+  std::vector<Row> rows = {{"VM", "STATE", "PID", "MEMORY", "MOVER"}};
   std::string blocked;
   for (const v1::Vm& vm : list.vms()) {
     std::vector<RegionShape> shapes;
     for (const v1::Region& region : vm.regions()) {
       shapes.push_back({region.bytes(), region.page_bytes()});
     }
-    rows.push_back(
-        {vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()), describe(shapes)});
-    if (std::string hindrance = hindrance_of(vm); !hindrance.empty()) blocked += hindrance + "\n";
+    rows.push_back({vm.name(), state_of_vm(vm) + manager_of(vm), std::to_string(vm.pid()),
+                    describe(shapes), vm.has_verdict() ? word_for(vm.verdict()) : "-"});
+    const std::string hindrance = hindrance_of(vm);
+    blocked += hindrance.empty() ? explanation_of(vm.name(), vm.verdict()) : hindrance + "\n";
     if (vm.has_fence() && !vm.fence().is_there())
       blocked += fmt::format("{} has no fence: {}.\n", vm.name(), vm.fence().why_none());
     if (!vm.fence().local_disk().empty()) blocked += doubt_of_fence(vm) + ".\n";

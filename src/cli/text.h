@@ -34,6 +34,11 @@ std::string passes(uint32_t count);
 // One line of a summary's figures.
 std::string labelled(std::string_view label, std::string_view value);
 
+// "pageferry", "postcopy only", "QEMU's own", "cannot move" or "unknown".
+std::string word_for(const v1::Vm::Verdict& verdict);
+// Its reason, and what would change it, in a line. Empty if nothing stands in pageferry's way.
+std::string explanation_of(std::string_view vm, const v1::Vm::Verdict& verdict);
+
 using Row = std::vector<std::string>;
 std::string align(const std::vector<Row>& rows);
 

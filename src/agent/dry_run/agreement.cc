@@ -63,7 +63,12 @@ Result<std::string> agree(const Host& host, const std::string& address, Duration
 Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
                                            const std::string& address) {
   return agree(host, address, kPatience, [&](const Record& record, const Rest& rest) {
-    return inquire(host, record, vm, rest);
+    Result<Inquiry> inquiry = inquire(host, record, vm, rest);
+    if (inquiry && inquiry->prospect.launches && inquiry->prospect.obstacle.view().empty()) {
+      inquiry->prospect.obstacle = std::string_view(
+          fmt::format("no VMM waits for {} there; its own log may say why", vm->name()));
+    }
+    return inquiry;
   });
 }
 

@@ -13,4 +13,8 @@ namespace pageferry {
 Result<v1::Prediction> predict(Host& host, const Record& record, const Vm& vm, Duration sample_time,
                                const Rest& rest);
 
+// For a domain that is not attached. It has only the sizes, the link and the destination's answer.
+v1::Prediction predict_fit(Host& host, const Record& record, const v1::Vm& domain,
+                           const std::function<bool()>& is_wanted);
+
 }  // namespace pageferry

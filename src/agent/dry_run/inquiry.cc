@@ -112,9 +112,12 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
 Result<wire::Prospect> prospect_for(Host& host, const wire::Hello& hello, std::string_view peer,
                                     const std::filesystem::path& root) {
   Result<Vm> vmm = host.vms.find_waiting(hello.vm.view(), peer, hello.shapes, hello.ticket);
+  // A manager starts the VMM itself. An agent of version 9 would take that for leave to begin.
+  const bool would_be_started = hello.ticket == Ticket{}
+                                    ? !host.config.launcher.command.empty()
+                                    : hello.version >= wire::kVersionOfMoveKeys;
   wire::Prospect prospect{.launches = !vmm && vmm.error().kind == Error::Kind::kNotFound &&
-                                      !host.config.launcher.command.empty() &&
-                                      hello.ticket == Ticket{}};
+                                      would_be_started};
   if (!vmm && !prospect.launches) prospect.obstacle = std::string_view(vmm.error().message);
   const Traits theirs = Traits::parse(hello.traits);
   const bool needs_traits = !hello.traits.empty() || hello.lend_pages;

@@ -73,6 +73,7 @@ uint64_t parse_memory_option(const std::string& value) {
 struct Options {
   bool has_slots = false;  // For DIMMs.
   bool is_incoming = false;
+  bool has_adapter = false;
 };
 
 // `fixed` gets the regions that are not DIMMs.
@@ -84,6 +85,7 @@ Options read_command_line(const fs::path& file, v1::Vm& vm, std::vector<v1::Regi
     if (option == "-m") bytes = parse_memory_option(value);
     options.has_slots |= option == "-m" && value.contains(",slots=");
     options.is_incoming |= value == "-incoming";
+    options.has_adapter |= option == "-chardev" && value.starts_with("socket,id=pageferry,");
     int before = vm.regions_size();
     if (option == "-object") add_backend(vm, json::parse(value, nullptr, false));
     if (vm.regions_size() > before && !value.contains("\"memdimm") && !value.contains("\"memua-"))
@@ -430,6 +432,15 @@ void Domains::follow_dimms(const std::string& name, Domain& domain) {
   domain.sized_from = written;
 }
 
+bool Domains::may_have_adapter(const v1::Vm& domain) {
+  return known_.with([&](const Known& all) {
+    return std::ranges::none_of(all, [&](const auto& named) {
+      const Domain& known = named.second;
+      return known.vm.pid() == domain.pid() && !known.vm.regions().empty() && !known.has_adapter;
+    });
+  });
+}
+
 Domains::Domain Domains::describe(const std::string& name, const Known& known) const {
   int pid = 0;
   std::ifstream(run_dir_ / (name + ".pid")) >> pid;
@@ -450,6 +461,7 @@ Domains::Domain Domains::describe(const std::string& name, const Known& known) c
   return {.vm = std::move(vm),
           .without_dimms = std::move(regions),
           .has_slots = options.has_slots,
+          .has_adapter = options.has_adapter,
           .has_arrived = options.is_incoming ? std::optional(false) : std::nullopt};
 }
 

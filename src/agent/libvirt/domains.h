@@ -37,6 +37,9 @@ class Domains {
   // The file that is there for as long as that one of list()'s domains is.
   std::filesystem::path file_of(const v1::Vm& domain) const;
 
+  // False if that one of list()'s domains is known to have another emulator than ours.
+  bool may_have_adapter(const v1::Vm& domain);
+
   struct Qemu {
     std::string domain;  // libvirt's name.
     pid_t pid = 0;       // It holds the lock on the domain's pid file. Zero if nobody does.
@@ -101,7 +104,8 @@ class Domains {
   struct Domain {
     v1::Vm vm;
     std::vector<v1::Region> without_dimms;
-    bool has_slots = false;                      // For DIMMs.
+    bool has_slots = false;  // For DIMMs.
+    bool has_adapter = false;
     std::filesystem::file_time_type sized_from;  // The state of libvirtd's file that `vm` shows.
     ownership::DomainState state{};
     std::optional<std::filesystem::file_time_type> state_from;  // The same for `state`.
