@@ -1,11 +1,13 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(pugixml REQUIRED)
 
 pageferry_library(cli
   SOURCES
     adopt/command.cc
     adopt/cores.cc
     adopt/edits.cc
+    adopt/hazardous_domains.cc
     adopt/libvirtd_restart.cc
     adopt/qemus_path.cc
     adopt/steps.cc
@@ -44,7 +46,8 @@ pageferry_library(cli
     run_command.cc
     text.cc
     watch.cc
-  LINKS pf_agent pf_fence pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json)
+  LINKS pf_agent pf_fence pf_memory pf_net pf_qemu CLI11::CLI11 nlohmann_json::nlohmann_json
+        pugixml::pugixml)
 
 # The target "pageferry" would be mistaken for libpageferry.
 add_executable(pageferry-cli main.cc)

@@ -11,6 +11,7 @@
 #include "agent/config/config.h"
 #include "cli/adopt/cores.h"
 #include "cli/adopt/edits.h"
+#include "cli/adopt/hazardous_domains.h"
 #include "cli/adopt/libvirtd_restart.h"
 #include "cli/adopt/qemus_path.h"
 #include "cli/commands.h"
@@ -28,11 +29,12 @@ namespace fs = std::filesystem;
 using enum Error::Kind;
 
 constexpr const char* kCleartext = "/etc/pageferry/allow-cleartext-fallback";
-constexpr const char* kCleartextIfUnsupported = "/etc/pageferry/allow-cleartext-unsupported";
+constexpr const char* kDefinitions = "/etc/libvirt/qemu";
 
 struct Plan {
   Steps steps;
   std::vector<std::string> notes;
+  bool needs_choice = false;  // It would stop some domains from moving.
 
   void add(const Steps& more) { steps.insert(steps.end(), more.begin(), more.end()); }
 };
@@ -165,10 +167,13 @@ Result<Plan> plan_adopting(const Options& options) {
     plan.notes.push_back(fmt::format(
         "From then on, its move to a host that is not adopted needs libvirt's TLS, or {}.",
         kCleartext));
-    if (::access(kCleartextIfUnsupported, F_OK) != 0) {
+    for (const auto& [domain, model] :
+         PF_TRY(find_hazardous_domains({libvirts_run_dir(options), kDefinitions}))) {
       plan.notes.push_back(fmt::format(
-          "A move of a domain with private memory, or with --parallel, needs libvirt's TLS, or {}.",
-          kCleartextIfUnsupported));
+          "{} would stop moving, except with --tls: QEMU may crash or lose a request if it moves a "
+          "domain while its {} controller is busy. Put that controller's disks on virtio-scsi.",
+          domain, model));
+      plan.needs_choice = !path.empty();
     }
   }
   return plan;
@@ -270,6 +275,11 @@ Exit adopt(const Options& options) {
   Plan plan = PF_TRY(options.undo ? plan_undoing(options) : plan_adopting(options));
   print(describe(plan, options));
   if (options.dry_run) return ExitCode::kOk;
+  if (plan.needs_choice && !options.yes) {
+    return give_up(ExitCode::kRefused,
+                   "nothing was changed, since some domains would stop moving. Change them, or run "
+                   "this again with --yes");
+  }
   if (Result<> done = options.undo ? undo(plan, options) : take(plan.steps); !done)
     return give_up(ExitCode::kError, "{}. Mend that, and run this again", done.error().message);
   if (!options.json)
