@@ -8,6 +8,7 @@ import pytest
 from libvirt import Cloud, LoadedDomain
 from rig import wait_until
 from support import ROOT
+from support.libvirt.kinds import ON_LSI
 from support.libvirt_fleets import join_a_fleet
 
 pytestmark = pytest.mark.heavy
@@ -23,9 +24,9 @@ def await_words(run, words):
 def test_check_names_a_domain_whose_move_would_be_refused(rig):
     (alpha,) = (cloud := Cloud(rig)).hosts("alpha")
     alpha.cleartext_for_unsupported.unlink()
-    LoadedDomain(cloud, memory="private", vcpus=1).boot(alpha)
+    LoadedDomain(cloud, memory="private", vcpus=1, devices=ON_LSI).boot(alpha)
     listed = await_words(lambda: alpha.agent.cli("list", "--vms"), "cannot carry db1")
-    assert "private" in listed.stdout
+    assert "lsi53c895a" in listed.stdout
 
     def check():
         command = alpha.agent.cli_command("check", "--json", "--config", alpha.agent.config_file)
@@ -34,7 +35,7 @@ def test_check_names_a_domain_whose_move_would_be_refused(rig):
 
     ready, found = check()
     assert not ready and found["domain"]["level"] == "problem"
-    assert "db1" in found["domain"]["detail"] and "private" in found["domain"]["detail"]
+    assert "db1" in found["domain"]["detail"] and "lsi53c895a" in found["domain"]["detail"]
     assert "VMMs attached: 0; domains not attached: 1" in found["agent"]["detail"]
 
     alpha.set_up_migration_tls()

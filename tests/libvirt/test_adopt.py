@@ -30,6 +30,28 @@ NOVA_CONF = "/etc/nova/nova.conf"
 DEFAULT_DEVICES = ["/dev/" + name for name in "null full zero random urandom ptmx kvm".split()]
 
 
+@pytest.mark.parametrize(
+    "bus, controller, stops",
+    [
+        ("scsi", "<controller type='scsi' index='0' model='lsilogic'/>", True),
+        ("scsi", "<controller type='scsi' index='1' model='lsilogic'/>", False),
+        ("scsi", "<controller type='scsi' index='0' model='virtio-scsi'/>", False),
+        ("usb", "<controller type='usb' index='0' model='piix3-uhci'/>", True),
+        ("usb", "<controller type='usb' index='0' model='qemu-xhci'/>", False),
+        ("virtio", "<controller type='usb' index='0' model='piix3-uhci'/>", False),
+    ],
+)
+def test_it_waits_for_a_choice_if_a_domain_would_stop_moving(host, bus, controller, stops):
+    host.run("mkdir /etc/libvirt/qemu")
+    devices = f"<disk><target bus='{bus}'/><address controller='0' bus='0'/></disk>{controller}"
+    host.write("/etc/libvirt/qemu/old.xml", f"<domain><devices>{devices}</devices></domain>")
+    said = host.attempt("pageferry adopt")
+    assert ("old would stop moving" in said.stdout) == stops
+    assert (said.returncode, host.is_adopted()) == ((5, False) if stops else (0, True))
+    host.run("pageferry adopt --yes")
+    assert host.is_adopted()
+
+
 def test_it_says_what_it_will_do_can_be_run_twice_and_be_undone(host):
     before = host.state()
     steps = json.loads(host.run("pageferry --json adopt --dry-run"))["steps"]
@@ -37,7 +59,7 @@ def test_it_says_what_it_will_do_can_be_run_twice_and_be_undone(host):
 
     said = host.run("pageferry adopt")
     assert len(steps) == 7 and all(step in said for step in steps)
-    assert "allow-cleartext-fallback" in said and "allow-cleartext-unsupported" in said
+    assert "allow-cleartext-fallback" in said
     assert host.is_adopted()
     host.assert_qemu_works()
     assert tomllib.loads(host.read(AGENT_TOML))["local"]["vmm_users"] == ["nobody", "daemon"]

@@ -179,7 +179,7 @@ def test_neither_host_takes_an_order_for_a_domain_that_is_moving(rig, memory):
 
 
 def test_a_try_that_has_failed_stays_so_though_its_command_then_moves_the_domain(rig):
-    script = f"{MIGRATE} --bandwidth 1 || {MIGRATE} --bandwidth {FLAT_OUT} --parallel"
+    script = f"{MIGRATE} --bandwidth 1 || {MIGRATE} --bandwidth {FLAT_OUT} --compressed"
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta", config=moving_by(script))
     booted(cloud, memory="small", vcpus=1)
     alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)

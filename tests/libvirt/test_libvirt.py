@@ -152,7 +152,7 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     private.await_boot(alpha)
     assert "shared" in went_natively(private, alpha, beta)
     beta.virsh("destroy", "private")
-    assert went_natively(domain, alpha, beta, "--parallel")
+    assert went_natively(domain, alpha, beta, "--compressed")
     moved(domain, beta, alpha).by_pageferry()
 
     for host in hosts:
@@ -162,7 +162,7 @@ def test_qemus_own_migration_steps_in_and_the_log_says_why(cloud, hosts):
     move = moved(domain, beta, alpha)
     assert "agent" in move.why_native()
     beta.agent.start()
-    assert went_natively(domain, alpha, beta, "--parallel")
+    assert went_natively(domain, alpha, beta, "--compressed")
 
     # To a host without pageferry, and back from it.
     wrapper = domain.fields["emulator"]
@@ -198,6 +198,7 @@ def test_nobody_but_the_operator_can_make_memory_travel_in_the_clear(cloud, host
     stays("Connection refused", "--p2p")
     beta.agent.start()
     alpha.block_port(alpha.agent.endpoint.urgent_port)
+    alpha.block_port(alpha.agent.endpoint.bulk_port)
     stays("no agent on beta answered")
     stays("no agent on beta answered", "--p2p", "--postcopy")
 

@@ -21,7 +21,7 @@ def test_an_earlier_move_does_not_pass_for_one_that_qemu_has_made(cloud, hosts):
         host.agent.wait("db1")
         assert "EARLIER" not in host.agent.cli("status", "db1").stdout
     earlier = alpha.agent.status("db1").id
-    why = moved(domain, alpha, beta, "--parallel").why_native()
+    why = moved(domain, alpha, beta, "--compressed").why_native()
     latest = alpha.agent.status("db1")
     assert (latest.outcome, latest.mover, latest.mover_reason) == ("completed", "qemu", why)
     wait_until(lambda: "EARLIER" in beta.agent.cli("status", "db1").stdout, "the truth", 20)

@@ -27,7 +27,7 @@ def test_a_domain_that_is_no_whole_number_of_huge_pages_moves(cloud):
     assert beta.state("db1") == "running (migrated)"
 
 
-@pytest.mark.parametrize("memory, flags", [("private", []), ("small", ["--parallel"])])
+@pytest.mark.parametrize("memory, flags", [("private", []), ("small", ["--compressed"])])
 def test_a_paused_domain_that_qemu_has_brought_can_leave_and_be_saved(cloud, memory, flags):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = booted(cloud, memory=memory, vcpus=1)

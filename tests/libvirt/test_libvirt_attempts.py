@@ -29,11 +29,11 @@ def test_status_follows_a_domain_that_qemu_has_moved_after_an_order_failed(cloud
     assert failed.returncode == 10 and "in the clear" in failed.stdout
     assert "exited with status" not in failed.stdout
     beta.agent.start()
-    moved(domain, alpha, beta, "--parallel")
+    moved(domain, alpha, beta, "--compressed")
     for has_restarted in (False, True):
         said = alpha.agent.cli("status", "--watch", "db1")
         assert said.returncode == 0 and said.stdout.startswith("Moved db1")
-        assert "QEMU's own migration, because libvirt asks for QEMU's multifd" in said.stdout
+        assert "QEMU's own migration, because libvirt asks for QEMU's xbzrle" in said.stdout
         assert listed(alpha) == [("failed", "none"), ("completed", "qemu")]
         if not has_restarted:
             assert alpha.agent.stop() == 0
@@ -126,7 +126,7 @@ def test_a_dry_run_promises_no_domain_that_qemu_cannot_migrate(rig, cloud):
 def test_the_alerts_series_show_a_domain_that_qemus_own_migration_freezes_and_loses(cloud):
     alpha, beta = cloud.hosts("alpha", "beta", config=SETTINGS)
     domain = booted(cloud)
-    Move(domain, alpha, beta, "--parallel", "--bandwidth", 1).await_progress()
+    Move(domain, alpha, beta, "--compressed", "--bandwidth", 1).await_progress()
     beta.signal_libvirtd(signal.SIGSTOP)
     try:
         alpha.virsh("migrate-setmaxdowntime", "db1", 60000)

@@ -15,13 +15,14 @@ pytestmark = pytest.mark.heavy
 
 @pytest.mark.parametrize(
     "memory, flags, reason",
-    [("private", [], "shared"), ("small", ["--parallel"], "multifd")],
+    [("private", [], "shared"), ("small", ["--parallel"], "no agent")],
     ids=["private", "parallel"],
 )
-def test_an_unsupported_move_needs_tls_or_permission(cloud, hosts, wiretap, memory, flags, reason):
+def test_without_a_key_it_needs_tls_or_permission(cloud, hosts, wiretap, memory, flags, reason):
     alpha, beta = hosts
     for host in hosts:
         host.cleartext_for_unsupported.unlink()
+        host.block_port(host.agent.endpoint.bulk_port)
     domain = booted(cloud, memory=memory)
     alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
     said = Move(domain, alpha, beta, *flags).fail()

@@ -57,10 +57,10 @@ def test_a_capability_that_libvirt_adds_does_not_send_memory_in_the_clear(cloud,
         shutil.chown(disk, domain.disk.stat().st_uid)
         return "--copy-storage-all", "--xml", domain.changed_xml({domain.disk: disk})
 
-    assert "dirty-bitmaps" in stays_unseen(domain, alpha, beta, wiretap, *flags())
-    alpha.allow_cleartext_fallback()
     assert "dirty-bitmaps" in moved(domain, alpha, beta, *flags()).why_native()
-    assert wiretap.take_secrets()
+    assert not wiretap.take_secrets()
+    domain.disk = disk
+    domain.audit()
 
 
 @pytest.mark.parametrize("symbol", ["hmp_loadvm", "memory_region_is_mapped"])
@@ -71,7 +71,11 @@ def test_an_upgrade_of_qemu_does_not_send_memory_in_the_clear(cloud, hosts, wire
     newer.chmod(0o755)
     for host in hosts:
         host.replace_file(NATIVE, newer)
-    assert "this QEMU" in stays_unseen(with_secrets(cloud, memory="small"), *hosts, wiretap)
+    domain = with_secrets(cloud, memory="small")
+    assert "this QEMU" in moved(domain, *hosts).why_native()
+    assert not wiretap.take_secrets()
+    hosts[1].block_port(hosts[0].agent.endpoint.bulk_port)
+    assert "this QEMU" in stays_unseen(domain, *hosts[::-1], wiretap)
 
 
 def test_a_domain_does_not_start_without_the_adapter_unless_it_may_move_in_the_clear(cloud):
@@ -229,12 +233,6 @@ def test_the_status_counts_as_blackout_only_what_follows_the_guests_stop(cloud, 
     migration = moved(domain, *hosts).by_pageferry()
     began = migration.started_unix_ms / 1e3 + migration.precopy_s
     assert began > vcpus.changes()[-2].time - 0.02
-
-
-def test_a_dry_run_of_a_domain_says_that_it_cannot_tell(cloud, hosts):
-    booted(cloud)
-    answer = hosts[0].agent.cli("migrate", "db1", "--to", "beta", "--dry-run")
-    assert answer.returncode == 5 and "cannot be predicted" in answer.stderr
 
 
 @pytest.mark.parametrize("odd", ["1", "db+1"])

@@ -72,7 +72,7 @@ def test_so_it_does_after_moves_to_and_from_the_last_release(rig, programs):
     here, there = cloud.members
     domain = booted(cloud, memory="small", vcpus=1)
     here.virsh("suspend", "db1")
-    for flags in ["--parallel"], [], [], ["--parallel"]:
+    for flags in ["--compressed"], [], [], ["--compressed"]:
         moved(domain, here, there, *flags)
         here, there = there, here
         wait_until(lambda: here.agent.vms() and not there.agent.vms(), "the domain to attach")

@@ -199,7 +199,7 @@ def test_a_copy_that_qemus_own_migration_has_left_is_not_laid_on_an_earlier_move
 
     alpha.virsh("migrate-setmaxdowntime", "db1", 60000)
     alpha.limit(200)
-    Move(domain, alpha, beta, "--parallel", "--bandwidth", FLAT_OUT).await_progress()
+    Move(domain, alpha, beta, "--compressed", "--bandwidth", FLAT_OUT).await_progress()
     beta.signal_libvirtd(signal.SIGSTOP)
     await_virsh(beta)
     alpha.kill_libvirtd()

@@ -186,9 +186,11 @@ def test_a_domain_with_a_device_that_is_not_known_needs_postcopy(rig):
     controller = "<controller type='scsi' model='lsisas1078'/>"
     domain = LoadedDomain(cloud, memory="small", devices=controller)
     domain.boot(alpha)
-    assert "only with --postcopy: the device megasas" in DomainMove(domain, alpha, beta).fail()
-    move = DomainMove(domain, alpha, beta, "--postcopy", "--postcopy-after-precopy")
+    alpha.virsh("migrate-setmaxdowntime", "db1", 60_000)
+    (move := DomainMove(domain, alpha, beta)).succeed()
+    assert "only with --postcopy: the device megasas" in move.why_native()
+    move = DomainMove(domain, beta, alpha, "--postcopy", "--postcopy-after-precopy")
     move.succeed()
     move.by_pageferry()
-    assert alpha.agent.status("db1").tracking == "comparing"
+    assert beta.agent.status("db1").tracking == "comparing"
     domain.audit()
