@@ -15,7 +15,7 @@
 | When it goes | As libvirt resets QEMU's settings | At `nbd-server-stop` it would add a command to the pause |
 | Which file permits a copy without a key | `allow-cleartext-fallback`. The other counts only for a move whose memory it permits in the clear | Whoever can reset a port can keep the key away |
 
-Nothing in the agents, on the wire or in `KeyFolder` is about disks, so the same key can serve QEMU's own migration stream. Only `DiskCopy` knows of NBD.
+Nothing in the agents, on the wire or in `KeyFolder` is about disks, so the same means [serve QEMU's own migration stream](qemus-mover-under-a-key.md). Only `DiskCopy` knows of NBD.
 
 ## Cost
 A whole `virsh migrate` with two disks of 400 MiB of noise, between two hosts that shared four busy cores. Four runs each, first with the key and then without.
