@@ -5,6 +5,7 @@ import signal
 
 import pytest
 import support.fence.basics
+import support.fenced
 import support.libvirt.libvirt_11
 from libvirt import Cloud, Move, VirshError
 from libvirt.host import LibvirtHost
@@ -195,7 +196,7 @@ def test_a_saved_domain_is_stale_after_more_moves_than_the_mark_holds(rig, a, b,
     last = (afresh := rig.vm(SMALL, name="db1")).boot(a)
     for _ in range(33):
         last, a, b = support.fence.basics.moved(afresh, a, b), b, a
-    support.fence.basics.end(last)
+    support.fenced.end(last)
     with pytest.raises(VirshError, match="this copy is stale"):
         vm.here.virsh("restore", "--running", file)
 
