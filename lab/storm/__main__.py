@@ -48,7 +48,7 @@ def _parse_arguments() -> argparse.Namespace:
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
     add("--bin", type=Path, default=PROGRAMS, metavar="DIR", help="use the programs there")
     about = "the programs of another build, which then take turns too; may be repeated"
-    add("--against", type=Path, action="append", default=[], metavar="DIR", help=about)
+    add("--other-bin", type=Path, action="append", default=[], metavar="DIR", help=about)
     arguments = parser.parse_intermixed_args()
     if arguments.runs < 1 or not 2 <= arguments.vcpus <= MOST_VCPUS:
         parser.error(f"--runs must be at least 1, and --vcpus from 2 to {MOST_VCPUS}")
@@ -67,7 +67,7 @@ def _take_turns(
     vm = arguments.qemu, not arguments.qemu_without_tls, arguments.disks, arguments.thin
     setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits, *vm)
     players = {mover: (mover, setup) for mover in arguments.mover or MOVERS}
-    for programs in (folder.resolve() for folder in arguments.against):
+    for programs in (folder.resolve() for folder in arguments.other_bin):
         players[programs.parent.name] = "pageferry", setup._replace(programs=programs)
     movers: dict[str, list[Figures]] = {name: [] for name in players}
     for number in range(1, arguments.runs + 1):
