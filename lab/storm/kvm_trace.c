@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/kvm.h>
 #include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -14,7 +15,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kRecords = 1 << 17, kKvm = 0xae };
+enum { kRecords = 1 << 17, kMostFiles = 4096 };
 
 struct Record {
   uint64_t began, ended;
@@ -25,6 +26,7 @@ struct Record {
 
 static struct Record* records;
 static uint64_t count;
+static const struct kvm_run* vcpus[kMostFiles];
 static __thread int thread __attribute__((tls_model("initial-exec")));
 
 static uint64_t now(void) {
@@ -59,11 +61,18 @@ int ioctl(int fd, unsigned long request, ...) {
   va_start(arguments, request);
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
-  if (!records || (request >> 8 & 0xff) != kKvm) return syscall(SYS_ioctl, fd, request, argument);
+  // A vCPU that has been kicked calls KVM_RUN once without entering the guest.
+  int stays_out = request == KVM_RUN && fd < kMostFiles && vcpus[fd] && vcpus[fd]->immediate_exit;
+  if (!records || _IOC_TYPE(request) != KVMIO || stays_out)
+    return syscall(SYS_ioctl, fd, request, argument);
   struct Record* record = begin(fd, request & 0xffffffff);
   struct Record own = *record;
   int result = syscall(SYS_ioctl, fd, request, argument);
   own.ended = now();
+  if (request == KVM_CREATE_VCPU && result >= 0 && result < kMostFiles) {
+    void* map = mmap(0, sizeof **vcpus, PROT_READ, MAP_SHARED, result, 0);
+    if (map != MAP_FAILED) vcpus[result] = map;
+  }
   // A vCPU may have run for so long that its record has been used again.
   *(record->began == own.began ? record : begin(0, 0)) = own;
   return result;
