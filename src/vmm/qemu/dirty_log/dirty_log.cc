@@ -1,6 +1,5 @@
 #include "vmm/qemu/dirty_log/dirty_log.h"
 
-#include <fmt/ranges.h>
 #include <pthread.h>
 #include <sys/stat.h>
 
@@ -9,6 +8,7 @@
 
 #include "base/layout.h"
 #include "os/wait.h"
+#include "vmm/qemu/hooks/build.h"
 #include "vmm/qemu/hooks/mappings.h"
 
 namespace pageferry::qemu {
@@ -61,7 +61,9 @@ void DirtyLog::yield_unless(std::function<bool()> is_wanted) {
 }
 
 Result<> DirtyLog::check_usable() {
-  PF_TRY(check_version());
+  // What the adapter does with the log, and each listed device, was read in the sources of these
+  // releases, and tested on them.
+  PF_TRY(check_build(monitor_, {"7.2", "8.2", "9.2", "10.0", "10.1", "11.1"}, "the dirty log"));
   PF_TRY(link_.check());
   if (*uses_kvm_ && uses_dirty_ring_())
     return fail("KVM's dirty ring can overflow, and then misses writes");
@@ -110,26 +112,6 @@ Result<> DirtyLog::turn_on() {
   // its writes, which leave no mark. QEMU answers no command until it has finished.
   PF_TRY(monitor_.execute("query-status"));
   return {};
-}
-
-// What the adapter does with the log, and each listed device, was read in the sources of these
-// releases, and tested on them. Of builds with patches of their own, only Debian's were tested.
-Result<> DirtyLog::check_version() {
-  constexpr std::string_view kKnown[] = {"7.2", "8.2", "9.2", "10.0", "10.1", "11.1"};
-  constexpr int kFirstSnapshot = 50;  // On the way to the next release.
-  const Json version = PF_TRY(monitor_.execute("query-version"));
-  const int micro = version["qemu"].value("micro", kFirstSnapshot);
-  const std::string name = PF_TRY(version_of(monitor_)).name(),
-                    build = version.value("package", "");
-  const bool is_upstreams = build.empty() || build == fmt::format("v{}.{}", name, micro);
-  const bool is_debians = build.starts_with("Debian ") && !build.contains("ubuntu");
-  if (std::ranges::count(kKnown, name) > 0 && micro < kFirstSnapshot &&
-      (is_upstreams || is_debians))
-    return {};
-  return fail(
-      "the dirty log of QEMU {}.{}{} is not known to be safe; that of {} is, as released or as "
-      "Debian builds it",
-      name, micro, build.empty() ? "" : " (" + build + ")", fmt::join(kKnown, ", "));
 }
 
 // QEMU exports no way to read its bitmap but to clear it and protect the memory again, which takes
@@ -222,6 +204,19 @@ void DirtyLog::take(Spot start, uint64_t length, std::span<uint64_t> words) {
 void DirtyLog::stop() {
   wanted_ = false;
   if (on_ && !saved_) turn_off();
+}
+
+// QEMU's migration would fetch all of KVM's log three times, and has no use for it.
+void DirtyLog::before_save() {
+  guard_.expect_own_migration(true);
+  if (!on_) return;
+  BigLock lock(qemu_);
+  kvm_syncs_.hold(guard_.listener());
+}
+
+void DirtyLog::make_last_sync() {
+  BigLock lock(qemu_);
+  if (kvm_syncs_.release()) sync_(false);
 }
 
 void DirtyLog::after_stop() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "vmm/qemu/dirty_log/kvm_syncs.h"
 #include "vmm/qemu/dirty_log/log_guard.h"
 #include "vmm/qemu/hooks/blocker.h"
 
@@ -41,9 +42,11 @@ class DirtyLog {
   void stop();
 
   // The adapter's migration is about to start, and no other can.
-  void before_save() { guard_.expect_own_migration(true); }
-  // It has stopped the VM, and made the last sync.
+  void before_save();
+  // It has saved the stopped VM.
   void after_stop();
+  // This is due after before_save(), however the migration has ended, and before after_save().
+  void make_last_sync();
   // The gate is shut. From now on nothing here takes QEMU's big lock,
   // so nothing can wait behind a command that the gate holds.
   void after_save() { saved_ = true; }
@@ -51,7 +54,6 @@ class DirtyLog {
   void after_resume();
 
  private:
-  Result<> check_version();
   Result<> look_for_other_writers();
   Result<> turn_on();
   Result<> find_bitmap();
@@ -92,6 +94,7 @@ class DirtyLog {
   Blocker& blocker_;
   Devices devices_{ram_};
   LogGuard guard_;
+  KvmSyncs kvm_syncs_{ram_};
   std::vector<Spot> unmarked_;     // Blocks that count as written, once the VM has stopped.
   std::vector<uint64_t*> pieces_;  // Of QEMU's bitmap, which never move.
   std::function<bool()> is_wanted_;

@@ -27,6 +27,9 @@ class LogGuard {
   void expect_own_migration(bool expected) { own_migration_ = expected; }
   bool expects_own_migration() const { return own_migration_; }
 
+  // A MemoryListener of the guest's address space that has the lowest priority, once started.
+  void* listener() { return listener_.guard != nullptr ? &listener_ : nullptr; }
+
  private:
   // The start of QEMU's MemoryRegionSection.
   struct Section {

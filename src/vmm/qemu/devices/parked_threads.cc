@@ -1,0 +1,92 @@
+#include "vmm/qemu/devices/parked_threads.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace pageferry::qemu {
+namespace {
+
+// Each worker wakes so many others before it does its own job.
+constexpr int kFanOut = 2;
+
+// std::atomic's wait() would spin and yield first, in hundreds of threads at once.
+void sleep_while(std::atomic<uint32_t>& word, uint32_t value) {
+  ::syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, value, nullptr);
+}
+
+void end_sleep_on(std::atomic<uint32_t>& word) {
+  ::syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, 1);
+}
+
+}  // namespace
+
+void ParkedThreads::Seat::wake() {
+  if ((state_.fetch_and(~kParked) & kParked) != 0) end_sleep_on(state_);
+}
+
+ParkedThreads::Seat& ParkedThreads::place_of(const Vcpu* vcpu) {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  for (uint64_t index = reinterpret_cast<uintptr_t>(vcpu) * kGoldenRatio >> (64 - kSeatBits);;) {
+    Seat& seat = seats_[index++ % kSeats];
+    if (const Vcpu* owner = seat.vcpu_; owner == vcpu || owner == nullptr) return seat;
+  }
+}
+
+ParkedThreads::Seat* ParkedThreads::seat_of(const Vcpu* vcpu) {
+  Seat& seat = place_of(vcpu);
+  return vcpu != nullptr && seat.vcpu_ == vcpu ? &seat : nullptr;
+}
+
+ParkedThreads::Seat* ParkedThreads::claim(Vcpu* vcpu) {
+  Seat& seat = place_of(vcpu);
+  if (seat.vcpu_ == vcpu) return &seat;
+  if (claimed_count_ == kMostVcpus) return nullptr;
+  claimed_[claimed_count_++] = &seat;
+  seat.vcpu_ = vcpu;
+  return &seat;
+}
+
+void ParkedThreads::sleep(Seat& seat) {
+  for (uint32_t state = 0; (state = seat.state_) != Seat::kTaken;) {
+    if (state == Seat::kAsleep) {
+      sleep_while(seat.state_, state);
+      continue;
+    }
+    for (int i = 0; i < kFanOut; ++i) wake_next_worker();
+    job_(seat.vcpu_);
+    seat.state_ &= ~Seat::kHasJob;
+    if (--unfinished_ == 0) end_sleep_on(unfinished_);
+  }
+}
+
+void ParkedThreads::run(Job* job) {
+  job_ = job;
+  next_to_wake_ = kMostVcpus;  // A thread that sees its job early finds nobody to wake.
+  uint32_t count = 0;
+  for (Seat* seat : seats()) {
+    if (seat->mark != Mark::kWanted) continue;
+    ++unfinished_;
+    uint32_t asleep = Seat::kAsleep;
+    if (seat->state_.compare_exchange_strong(asleep, Seat::kAsleep | Seat::kHasJob)) {
+      seat->mark = Mark::kDone;
+      workers_[count++] = seat;
+    } else {
+      --unfinished_;
+    }
+  }
+  worker_count_ = count;
+  next_to_wake_ = 0;
+  while (wake_next_worker()) {
+  }
+  while (const uint32_t left = unfinished_) sleep_while(unfinished_, left);
+}
+
+bool ParkedThreads::wake_next_worker() {
+  const uint32_t index = next_to_wake_++;
+  if (index >= worker_count_) return false;
+  end_sleep_on(workers_[index]->state_);
+  return true;
+}
+
+}  // namespace pageferry::qemu
