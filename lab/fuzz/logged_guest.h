@@ -38,6 +38,7 @@ class LoggedGuest {
     std::span masks = scanner_->log().masks();
     for (size_t chunk = collected_->first.value; chunk < collected_->limit.value; ++chunk) {
       masks[chunk] |= (logged_[chunk] & in_time) | too_much;
+      if (masks[chunk] != 0) scanner_->log().index().mark({chunk});
       logged_[chunk] &= ~in_time;
     }
   }
@@ -66,13 +67,16 @@ class LoggedGuest {
  private:
   // The fuzzer gives the VMM its commands itself.
   struct Masks : driver::DirtyLog {
-    explicit Masks(size_t chunks) : shared(chunks) {}
+    explicit Masks(size_t chunks) : shared(chunks), index_words(LogIndex::words_for({chunks})) {}
 
     std::span<BlockMask> masks() override { return shared; }
+    LogIndex index() override { return {index_words, {shared.size()}}; }
+    bool is_indexed() const override { return true; }
     void start(driver::Vmm::Done) override {}
     void collect(ChunkRange, driver::Vmm::Done) override {}
 
     std::vector<BlockMask> shared;
+    std::vector<uint64_t> index_words;
   };
 
   const Layout& layout_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/layout.h"
+#include "base/log_index.h"
 #include "os/fd.h"
 #include "pageferry.h"
 
@@ -22,16 +24,23 @@ class DirtyLog {
   bool is_offered() const { return functions_.start != nullptr; }
 
   Result<> start(const Fd& masks);
+  // Call this before the first collection of a log that has been started.
+  Result<> keep_index(const Fd& index);
   // A failure turns the log off, so that no later call succeeds, even if the agent missed this one.
   Result<> collect(ChunkRange chunks);
   void stop();
 
  private:
+  // The first of these chunks whose mask is full, or else their limit.
+  ChunkIndex find_full(ChunkRange chunks) const;
+
   const pageferry_dirty_log functions_;
   void* const context_;
   const Layout layout_;
   std::span<BlockMask> shared_;  // Empty while the log is off.
-  std::vector<BlockMask> collected_;
+  std::span<uint64_t> index_words_;
+  std::optional<LogIndex> index_;
+  std::vector<BlockMask> collected_;  // All zero between calls.
 };
 
 }  // namespace pageferry::vmm
