@@ -12,7 +12,11 @@ namespace pageferry {
 struct Settings {
   Duration silence = 250ms;
   Duration max_blackout = 40ms;
-  Duration long_first_pass = 1s;
+  // Putting the log off spares the guest one round of traps. It is off by default, since an order
+  // of postcopy before the end of the second pass then has the whole VM hashed after the pause.
+  // Lower it only where no such order comes: see journal/decisions/log-from-the-start.md.
+  static constexpr Duration kNoPassIsLong = 24h;
+  Duration long_first_pass = kNoPassIsLong;
   Duration peer_timeout = 15s;
   Duration pause_timeout = 5s;
   uint64_t tag_memory = kMaxVmBytes / kBlockBytes * sizeof(Tags);

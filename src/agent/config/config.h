@@ -81,7 +81,7 @@ struct Config {
     std::vector<std::string> sources;
     // A VM that can be copied whole in a pause this long needs no postcopy.
     Duration max_blackout = 40ms;
-    Duration long_first_pass = 1s;
+    Duration long_first_pass = Settings().long_first_pass;
     // For each leaving VM's tags. Those that do not fit are asked for.
     uint64_t tag_memory = Settings().tag_memory;
     // Before the handover, a migration fails when the other host is out of reach for this long.

@@ -29,7 +29,7 @@ class TestPair : public testing::Test {
 
   void restart_source() {
     source_.reset();
-    source_.emplace(source_ledger_.ledger, link_, Settings{}, now_);
+    source_.emplace(source_ledger_.ledger, link_, source_settings_, now_);
     reconnect();
   }
   void restart_destination() {
@@ -81,6 +81,7 @@ class TestPair : public testing::Test {
   const std::vector<RegionShape> shapes_;
   TestLedger source_ledger_{{.id = {1}, .fixed_passes = 0}, shapes_};
   TestLedger destination_ledger_{{.role = Role::kDestination, .id = {1}, .attempt = {7}}, shapes_};
+  Settings source_settings_;  // A change takes effect at restart_source().
   LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
   std::optional<Source> source_;
   std::optional<Destination> destination_;
