@@ -1,8 +1,11 @@
 #!/usr/bin/env bash
-# build.sh FOLDER JOBS: builds the Debian packages into FOLDER, and has lintian check them.
+# build.sh FOLDER JOBS COMMITS: builds the packages for this machine's Debian into FOLDER, and has
+# lintian check them. COMMITS is the length of the project's history.
 set -euo pipefail
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
-out=$1 jobs=$2
+out=$1 jobs=$2 commits=$3
+# shellcheck source=/dev/null
+read -r suite number < <(. /etc/os-release && echo "$VERSION_CODENAME $VERSION_ID")
 
 # debhelper wants debian/ at the top of a tree that it may write to.
 rm -rf "$out"
@@ -12,11 +15,12 @@ cp -a CHANGELOG.md CMakeLists.txt README.md cmake docs include lab packaging pro
   "$out/source"
 
 # Each commit gets a later version than its parent, so that apt takes it for an upgrade.
+# So does each release of Debian.
 version=$(sed -En 's/^project\(pageferry VERSION ([0-9.]+).*/\1/p' CMakeLists.txt)
-version+=+$(git rev-list --count HEAD 2>/dev/null || echo 0)
+version+=+$commits+deb$number
 cd "$out/source"
 cat >debian/changelog <<END
-pageferry ($version) bookworm; urgency=medium
+pageferry ($version) $suite; urgency=medium
 
   * Built from the project's tree.
 

@@ -1,13 +1,14 @@
-"""python3 -m install PACKAGES: follows each guide on two clean hosts, and tests its claims."""
+"""Builds the packages for each release of Debian, and follows the guides with them."""
 
+import argparse
 import re
-import sys
 from pathlib import Path
 
+import suites
 from rig import Rig, RigError, run_tool
 from rig.units import MiB
 
-from . import claims, libvirt_claims
+from . import claims, libvirt_claims, packages
 from .machine import boot, bootstrap, connect
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -31,14 +32,13 @@ def follow_guide(guide, machines):
                 print(*machine.run(script).splitlines()[-20:], sep="\n")
 
 
-def main():
-    packages = Path(sys.argv[1])
+def follow_guides(release, folder):
     with Rig() as rig:
         # A container cannot do that step of the guide.
         if not rig.reserve(2 * MiB, 512 * MiB):
             raise RigError("this machine cannot spare 512 MiB of huge pages")
-        print("making a clean Debian root", flush=True)
-        bootstrap(clean := rig.directory / "clean", packages)
+        print(f"making a clean root of Debian {release.number}", flush=True)
+        bootstrap(clean := rig.directory / "clean", folder, release=release)
         for guide, its_claims in guides():
             with boot(rig, "host-a", clean) as a, boot(rig, "host-b", clean) as b:
                 connect(a, b)
@@ -47,7 +47,30 @@ def main():
                 for claim in its_claims:
                     print("====", claim.__name__.replace("_", " "), flush=True)
                     claim(a, b)
-    print("All of it held.")
+    print(f"All of it held on Debian {release.number}.")
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="./dev package", description=__doc__)
+    parser.add_argument("--jobs", type=int, required=True, help=argparse.SUPPRESS)
+    about = "also follow the guides on two clean hosts, and test what they claim"
+    parser.add_argument("--try", dest="tries", action="store_true", help=about)
+    parser.add_argument("--only", choices=suites.RELEASES, help="only for this release")
+    options = parser.parse_args()
+    top = packages.ROOT / "build/package"
+    for release in suites.RELEASES.values():
+        if options.only not in (None, release.suite):
+            continue
+        print(f"building for Debian {release.number} in a clean root", flush=True)
+        packages.build(release, folder := top / release.suite, options.jobs)
+        print(*sorted(folder.iterdir()), sep="\n")
+        if release == suites.OWN:
+            for file in top.glob("*.deb"):
+                file.unlink()
+            for file in folder.iterdir():
+                (top / file.name).hardlink_to(file)
+        if options.tries:
+            follow_guides(release, folder)
 
 
 if __name__ == "__main__":

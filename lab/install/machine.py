@@ -7,8 +7,11 @@ import signal
 import subprocess
 from pathlib import Path
 
+import suites
 from rig import RigError, procfs, wait_until
 from rig.process import PATIENCE_S, Process
+
+from .packages import mmdebstrap
 
 ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2"}
 # What a host has before the guide begins, and what it would fetch later.
@@ -25,15 +28,7 @@ END
 """
 
 
-def _mirrors():
-    """The sources of Debian's own packages that apt has here."""
-    line = "deb $(REPO_URI) $(RELEASE) main"
-    command = ["apt-get", "indextargets", "--format", line, "Origin: Debian"]
-    lines = subprocess.check_output(command, text=True).splitlines()
-    return sorted({line for line in lines if "backports" not in line})
-
-
-def bootstrap(root, packages, also=()):
+def bootstrap(root, packages, also=(), release=suites.OWN):
     """Makes a root. Its host will have no way out, so what apt needs is put in its cache."""
     hosts = "".join(f"{address} {name}\n" for name, address in ADDRESSES.items())
     hooks = [
@@ -46,13 +41,8 @@ def bootstrap(root, packages, also=()):
         'cp "$1/root/.ssh/id_rsa.pub" "$1/root/.ssh/authorized_keys"',
         'echo "StrictHostKeyChecking accept-new" >"$1/root/.ssh/config"',
     ]
-    # What it mounts in the root must not outlive it.
-    command = ["unshare", "--mount", "mmdebstrap", "--quiet", "--variant=minbase"]
-    command += [f"--include={','.join([BASE, *also])}"]
-    command += ["--skip=cleanup/apt", *(f"--customize-hook={hook}" for hook in hooks)]
-    made = subprocess.run([*command, "bookworm", root, *_mirrors()], capture_output=True, text=True)
-    if made.returncode != 0:
-        raise RigError(f"mmdebstrap failed:\n{made.stdout[-2000:]}{made.stderr[-2000:]}")
+    options = ["--variant=minbase", f"--include={','.join([BASE, *also])}", "--skip=cleanup/apt"]
+    mmdebstrap(release, root, options, hooks)
 
 
 def _own_cgroups():

@@ -10,10 +10,11 @@ import subprocess
 from qemu import image
 from rig import RigError, wait_until
 from rig.process import PATIENCE_S, Process
+from suites import OWN
 
 from .domain import Domain
 
-_BIN, _SHARE = "usr/lib/postgresql/15/bin", "usr/share/postgresql"
+_BIN, _SHARE = f"usr/lib/postgresql/{OWN.postgresql}/bin", "usr/share/postgresql"
 _NOBODY = 65534
 _AS_NOBODY = ["setpriv", f"--reuid={_NOBODY}", f"--regid={_NOBODY}", "--clear-groups"]
 _AS_NOBODY += ["--pdeathsig=KILL"]
@@ -36,7 +37,8 @@ class PostgresDomain(Domain):
 
     def __init__(self, cloud, scale, mib, **options):
         super().__init__(cloud, mib=mib, **options)
-        download = functools.partial(image.fetch, lambda: ["postgresql-15", "postgresql-client-15"])
+        packages = [f"postgresql-{OWN.postgresql}", f"postgresql-client-{OWN.postgresql}"]
+        download = functools.partial(image.fetch, lambda: packages)
         debian = image.unpacked(cloud.rig.programs.parent / "debian-postgresql", download)
         self._root = cloud.rig.directory / "postgres"
         self.bin, self.log = self._root / _BIN, cloud.rig.directory / "postgres.log"

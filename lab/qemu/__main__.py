@@ -23,7 +23,9 @@ def _parser():
     option("--seed", type=int, default=1, help="draws the faults [1]")
     option("--overlaps", type=float, default=0.5, metavar="P", help="before each move [0.5]")
     option("--page-size", choices=["4KiB", "2MiB", "1GiB"], default="2MiB", help="[2MiB]")
-    option("--qemu", choices=versions.VERSIONS, default="7.2", help="its version [7.2]")
+    option(
+        "--qemu", choices=versions.VERSIONS, default=versions.VERSIONS[0], help="[this machine's]"
+    )
     option("--keep-logs", metavar="DIR", help="copy all logs there")
 
     option = add("bench", bench)

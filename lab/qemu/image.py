@@ -2,6 +2,7 @@
 
 import fcntl
 import functools
+import lzma
 import re
 import shutil
 import subprocess
@@ -67,12 +68,26 @@ def copy_libraries(program, root):
         _copy(f"/{library}", root / library)
 
 
+def busybox(debian):
+    return next(debian.glob("**/bin/busybox"))
+
+
+def add_modules(debian, names, folder):
+    """Copies the kernel's modules in that order, but for those that are built into it."""
+    built_in = next(debian.rglob("modules.builtin")).read_text()
+    folder.mkdir(parents=True)
+    for order, name in enumerate(names):
+        if f"/{name}.ko" not in built_in:
+            file = next(debian.rglob(f"{name}.ko*"))
+            code = lzma.decompress(file.read_bytes()) if file.suffix == ".xz" else file.read_bytes()
+            (folder / f"{order:02}-{name}.ko").write_bytes(code)
+
+
 def _pack(debian, programs, initramfs):
     root = initramfs.with_name("root")
     _copy(_INIT, root / "init")
-    _copy(debian / "bin/busybox", root / "bin/busybox")
-    for order, module in enumerate(_MODULES):
-        _copy(next(debian.rglob(f"{module}.ko")), root / f"modules/{order:02}-{module}.ko")
+    _copy(busybox(debian), root / "bin/busybox")
+    add_modules(debian, _MODULES, root / "modules")
     for name, program in programs.items():
         _copy(program, root / "bin" / name)
         copy_libraries(program, root)
@@ -80,7 +95,7 @@ def _pack(debian, programs, initramfs):
         (root / folder).mkdir()
 
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()
-    cpio = [debian / "bin/busybox", "cpio", "-o", "-H", "newc"]
+    cpio = [busybox(debian), "cpio", "-o", "-H", "newc"]
     initramfs.write_bytes(output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
 
 

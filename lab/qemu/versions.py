@@ -7,6 +7,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import suites
 from rig import RigError
 
 from .image import APT, output, unpacked
@@ -14,9 +15,10 @@ from .image import APT, output, unpacked
 QEMU = "qemu-system-x86_64"
 # "newest" is left out unless it is asked for, since that suite changes from day to day. Any other
 # word is the path of a QEMU.
-VERSIONS = tuple(os.environ.get("PAGEFERRY_TEST_QEMUS", "7.2 10").split())
+_BY_DEFAULT = dict.fromkeys([suites.OWN.qemu, "10"])
+VERSIONS = tuple(os.environ.get("PAGEFERRY_TEST_QEMUS", "").split() or _BY_DEFAULT)
 
-_RELEASE = "bookworm"
+_RELEASE = suites.OWN.suite
 _NEWEST_SUITE = "sid"
 _PACKAGES = ("qemu-system-x86", "qemu-system-common", "qemu-system-data", "qemu-block-extra")
 _LIBVIRT_PARTS = (
@@ -77,8 +79,10 @@ def _bind_to_own_libraries(root: Path, home: Path) -> None:
 @functools.cache
 def program(version, programs):
     """Returns the command for one of VERSIONS. Downloads are kept beside `programs`."""
-    if version == "7.2":
+    if version == suites.OWN.qemu:
         return QEMU
+    if version == "7.2":
+        raise NoSuchQemu("only Debian 12 has QEMU 7.2")
     if version == "10":
         root = unpacked(programs.parent / "debian-qemu-10", _download_backport)
     elif version == "newest":
@@ -95,6 +99,8 @@ def modules_of(qemu: str) -> str:
 
 
 def newer_libvirt(programs):
-    """Returns a folder in which libvirt 11 and QEMU 10 are unpacked."""
+    """Returns the folder of libvirt 11 and QEMU 10, or "" if this machine has them."""
+    if suites.OWN.libvirt >= 11:
+        return ""
     download = functools.partial(_download_backport, packages=_WITH_LIBVIRT)
     return unpacked(programs.parent / "debian-libvirt", download)

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+import suites
 import support.libvirt.basics
 from libvirt import LoadedDomain, Move
 from qemu import Guest, Site, versions
@@ -18,7 +19,10 @@ pytestmark = pytest.mark.heavy
 
 RICH, POOR = ("-cpu", "Haswell-noTSX"), ("-cpu", "Haswell-noTSX,-avx2,-bmi1")
 UPGRADES = [
-    (old, new) for new in versions.VERSIONS for old in ("7.2", "10") if new not in ("7.2", old)
+    (old, new)
+    for new in versions.VERSIONS
+    for old in dict.fromkeys([suites.OWN.qemu, "10"])
+    if new not in ("7.2", old)
 ]
 LACK = "would lack avx2, bmi1, which"
 

@@ -191,13 +191,11 @@ class Run:
             more += ["-device", "scsi-hd,drive=data"]
 
         root, debian = folder / "more-root", self.rig.programs.parent / "debian-guest"
-        (root / "more").mkdir(parents=True)
+        image.add_modules(debian, MODULES, root / "more")
         (root / "init").write_text(INIT)
         (root / "init").chmod(0o755)
-        for order, module in enumerate(MODULES):
-            (root / f"more/{order}.ko").write_bytes(next(debian.rglob(f"{module}.ko")).read_bytes())
         names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*"))).encode()
-        cpio = [debian / "bin/busybox", "cpio", "-o", "-H", "newc"]
+        cpio = [image.busybox(debian), "cpio", "-o", "-H", "newc"]
         with open(self.site.initramfs, "ab") as file:
             file.write(image.output(*cpio, input=names, cwd=root, stderr=subprocess.DEVNULL))
 
