@@ -14,7 +14,7 @@ from support.shims import preloading
 
 pytestmark = pytest.mark.heavy
 
-VCPUS = 8
+VCPUS = 20  # More than one batch of APICs.
 GET_REGS, SET_REGS, GET_MSRS, SET_MSRS = 0x8090AE81, 0x4090AE82, 0xC008AE88, 0x4008AE89
 GET_LAPIC, SET_LAPIC, SET_IRQCHIP, TELL_CLOCK = 0x8400AE8E, 0x4400AE8F, 0x8208AE63, 0xAEAD
 GET_CLOCK, GET_DIRTY_LOG = 0x8030AE7C, 0x4010AE42
@@ -77,7 +77,7 @@ class Lab:
             monkeypatch.setenv(*setting.split("=", 1))
 
     def start(self, host, *options, cold=VCPUS, incoming=False):
-        options = *KVM, "-smp", f"{cold},maxcpus=16,sockets=16", *options
+        options = *KVM, "-smp", f"{cold},maxcpus=32,sockets=32", *options
         return Counting(self._rig, host, self._qemu, *options, first=GUEST, incoming=incoming)
 
     def boot(self, host, *options, **flags):
@@ -140,7 +140,7 @@ def there_and_back(lab, a, b, *options, is_paused=False, meet=False, **flags):
 
 @pytest.mark.parametrize("kind", ["running", "paused", "plugged"])
 def test_every_register_msr_and_apic_is_as_with_qemus_own_rounds(lab, a, b, kind):
-    options = plugged(9, 6, 12) if kind == "plugged" else []
+    options = plugged(25, 22, 28) if kind == "plugged" else []
     flags = dict(is_paused=kind == "paused", cold=VCPUS - len(options) // 2)
     ours, log = there_and_back(lab, a, b, *options, **flags)
     assert IN_TURN not in log

@@ -69,13 +69,6 @@ struct SavedField {
   size_t size() const { return words[words[0] == 0 ? 2 : 1]; }
 };
 
-// What QEMU's KVMClockState has from that field on.
-struct Clock {
-  uint64_t nanoseconds;
-  bool is_from_a_stop;   // The VM has run in this QEMU, and has stopped since.
-  bool is_from_a_pause;  // That stop was a `stop`, so a save does not read the clock again.
-};
-
 bool is_in_a_program(const void* address) {
   Dl_info place{};
   return ::dladdr(address, &place) != 0;
@@ -90,29 +83,10 @@ const SavedField* find_clock_field(const void* const* description) {
       continue;
     const auto* field = static_cast<const SavedField*>(word);
     if (is_in_a_program(field->name) && std::string_view(field->name) == "clock" &&
-        field->size() == sizeof(uint64_t) && field->offset() % alignof(Clock) == 0)
+        field->size() == sizeof(uint64_t) && field->offset() % alignof(uint64_t) == 0)
       return field;
   }
   return nullptr;
-}
-
-// It is null if the VM runs, or has no kvmclock. This needs the big lock.
-Result<Clock*> find_stopped_clock() {
-  Linker link;
-  bool (*is_running)() = link("runstate_is_running");
-  char* (*find)(const char* path, const char* type, bool* ambiguous) =
-      link("object_resolve_path_type");
-  const void* const* (*describe)(void* device) = link("qdev_get_vmsd");
-  PF_TRY(link.check());
-
-  char* device = is_running() ? nullptr : find("", "kvmclock", nullptr);
-  if (device == nullptr) return nullptr;
-  const SavedField* field = find_clock_field(describe(device));
-  if (field == nullptr) {
-    return fail(Error::Kind::kRefused,
-                "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
-  }
-  return reinterpret_cast<Clock*>(device + field->offset());
 }
 
 }  // namespace
@@ -138,7 +112,39 @@ std::set<uint64_t> kvm_clock_addresses(const Exports& qemu) {
   return answers->addresses;
 }
 
-Result<> keep_loaded_clock(const Exports& qemu) {
+// What QEMU's KVMClockState has from that field on.
+struct KvmClock::State {
+  uint64_t nanoseconds;
+  bool is_from_a_stop;   // The VM has run in this QEMU, and has stopped since.
+  bool is_from_a_pause;  // That stop was a `stop`, so a save does not read the clock again.
+};
+
+void KvmClock::find() {
+  state_ = [this]() -> Result<State*> {
+    Linker link;
+    char* (*resolve)(const char* path, const char* type, bool* ambiguous) =
+        link("object_resolve_path_type");
+    const void* const* (*describe)(void* device) = link("qdev_get_vmsd");
+    PF_TRY(link.check());
+
+    BigLock lock(qemu_);
+    char* device = resolve("", "kvmclock", nullptr);
+    if (device == nullptr) return nullptr;
+    if (const SavedField* field = find_clock_field(describe(device)))
+      return reinterpret_cast<State*>(device + field->offset());
+    return fail(Error::Kind::kRefused,
+                "this QEMU's kvmclock has an unknown layout, so only a running VM can move");
+  }();
+}
+
+Result<KvmClock::State*> KvmClock::stopped_state() const {
+  Linker link;
+  bool (*is_running)() = link("runstate_is_running");
+  PF_TRY(link.check());
+  return is_running() ? nullptr : state_;
+}
+
+Result<> KvmClock::keep_loaded() {
   Linker link;
   const bool* uses_kvm = link("kvm_allowed");
   if (uses_kvm == nullptr || !*uses_kvm) return {};
@@ -146,17 +152,17 @@ Result<> keep_loaded_clock(const Exports& qemu) {
   int (*vm_ioctl)(void* kvm, unsigned long request, ...) = link("kvm_vm_ioctl");
   PF_TRY(link.check());
 
-  BigLock lock(qemu);
-  const Clock* clock = PF_TRY(find_stopped_clock());
+  BigLock lock(qemu_);
+  const State* clock = PF_TRY(stopped_state());
   if (clock == nullptr || clock->is_from_a_stop) return {};
   kvm_clock_data data{.clock = clock->nanoseconds};
   if (vm_ioctl(*kvm, KVM_SET_CLOCK, &data) == 0) return {};
   return fail_errno("giving KVM the guest's clock");
 }
 
-void let_clock_run_until_saved(const Exports& qemu) {
-  BigLock lock(qemu);
-  Clock* clock = find_stopped_clock().value_or(nullptr);
+void KvmClock::let_run_until_saved() {
+  BigLock lock(qemu_);
+  State* clock = stopped_state().value_or(nullptr);
   if (clock != nullptr && clock->is_from_a_stop) clock->is_from_a_pause = false;
 }
 

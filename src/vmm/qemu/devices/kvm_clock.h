@@ -11,14 +11,31 @@ namespace pageferry::qemu {
 // leaves out any that is slow to answer, and finds nothing without KVM.
 std::set<uint64_t> kvm_clock_addresses(const Exports& qemu);
 
-// Call it before a save. QEMU gives KVM a clock that it has loaded only when it runs the VM, but
-// saves the one that KVM has. So if the VM has not run since, this gives it to KVM. It takes QEMU's
-// big lock.
-Result<> keep_loaded_clock(const Exports& qemu);
+// The guest's kvmclock, if it has one. Each method takes QEMU's big lock.
+class KvmClock {
+ public:
+  explicit KvmClock(const Exports& qemu) : qemu_(qemu) {}
 
-// Call it after stopping a running VM for a save. QEMU then saves the clock as it is at the save,
-// as in its own migration, and not as it was before the disks were flushed. It takes QEMU's big
-// lock, and does nothing to a clock whose layout is unknown.
-void let_clock_run_until_saved(const Exports& qemu);
+  // Call it before the others. It takes milliseconds, which the pause is spared.
+  void find();
+
+  // Call it before a save. QEMU gives KVM a clock that it has loaded only when it runs the VM, but
+  // saves the one that KVM has. So if the VM has not run since, this gives it to KVM.
+  Result<> keep_loaded();
+
+  // Call it after stopping a running VM for a save. QEMU then saves the clock as it is at the save,
+  // as in its own migration, and not as it was before the disks were flushed. It does nothing to a
+  // clock whose layout is unknown.
+  void let_run_until_saved();
+
+ private:
+  struct State;
+
+  // It is null if the VM runs, or has no kvmclock. This needs the big lock.
+  Result<State*> stopped_state() const;
+
+  const Exports& qemu_;
+  Result<State*> state_;  // The clock cannot be unplugged.
+};
 
 }  // namespace pageferry::qemu

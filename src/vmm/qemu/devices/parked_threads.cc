@@ -54,39 +54,46 @@ void ParkedThreads::sleep(Seat& seat) {
       continue;
     }
     for (int i = 0; i < kFanOut; ++i) wake_next_worker();
-    job_(seat.vcpu_);
+    job_.load()(seat.vcpu_);
     seat.state_ &= ~Seat::kHasJob;
     if (--unfinished_ == 0) end_sleep_on(unfinished_);
   }
 }
 
-void ParkedThreads::run(Job* job) {
+void ParkedThreads::start(Job* job) {
   job_ = job;
-  next_to_wake_ = kMostVcpus;  // A thread that sees its job early finds nobody to wake.
-  uint32_t count = 0;
+  uint32_t count = worker_count_;
   for (Seat* seat : seats()) {
-    if (seat->mark != Mark::kWanted) continue;
+    if (seat->mark != Mark::kWanted || count == kMostVcpus) continue;
     ++unfinished_;
     uint32_t asleep = Seat::kAsleep;
     if (seat->state_.compare_exchange_strong(asleep, Seat::kAsleep | Seat::kHasJob)) {
-      seat->mark = Mark::kDone;
+      seat->mark = Mark::kGiven;
       workers_[count++] = seat;
     } else {
       --unfinished_;
     }
   }
   worker_count_ = count;
-  next_to_wake_ = 0;
+  wake_next_worker();
+}
+
+// A thread that has seen its job early has found nobody to wake, so some may still sleep.
+void ParkedThreads::finish() {
   while (wake_next_worker()) {
   }
   while (const uint32_t left = unfinished_) sleep_while(unfinished_, left);
+  worker_count_ = 0;
+  next_to_wake_ = 0;
 }
 
 bool ParkedThreads::wake_next_worker() {
-  const uint32_t index = next_to_wake_++;
-  if (index >= worker_count_) return false;
-  end_sleep_on(workers_[index]->state_);
-  return true;
+  for (uint32_t index = next_to_wake_; index < worker_count_;) {
+    if (!next_to_wake_.compare_exchange_weak(index, index + 1)) continue;
+    end_sleep_on(workers_[index]->state_);
+    return true;
+  }
+  return false;
 }
 
 }  // namespace pageferry::qemu

@@ -17,7 +17,7 @@ struct Vcpu;
 class ParkedThreads {
  public:
   using Job = void(Vcpu*);
-  enum class Mark { kNone, kWanted, kDone };
+  enum class Mark { kNone, kWanted, kGiven };
 
   // Where one vCPU's thread sleeps. A vCPU that is plugged in at the address of one that has gone
   // gets the same seat, which is empty by then.
@@ -54,9 +54,13 @@ class ParkedThreads {
   void sleep(Seat& seat);
 
   std::span<Seat* const> seats() const { return std::span(claimed_).first(claimed_count_); }
-  // Has each parked thread whose seat is kWanted run `job` with its vCPU, all at once, and waits
-  // for them. Those seats are then kDone, and no other has changed.
-  void run(Job* job);
+  // Has each parked thread whose seat is kWanted run `job` with its vCPU, all at once. Those seats
+  // are then kGiven, and no other has changed. Until finish(), it may be called again with that
+  // job.
+  void start(Job* job);
+  // Returns once all jobs are done.
+  void finish();
+  void run(Job* job) { start(job), finish(); }
 
  private:
   static constexpr uint32_t kSeatBits = 12, kSeats = 1 << kSeatBits;
@@ -69,7 +73,7 @@ class ParkedThreads {
   std::array<Seat, kSeats> seats_;
   std::array<Seat*, kMostVcpus> claimed_{};
   uint32_t claimed_count_ = 0;
-  Job* job_ = nullptr;
+  std::atomic<Job*> job_ = nullptr;
   // Those who have the job. Waking a thread takes microseconds, so they wake each other.
   std::array<Seat*, kMostVcpus> workers_{};
   std::atomic<uint32_t> worker_count_ = 0;

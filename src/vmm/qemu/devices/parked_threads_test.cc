@@ -71,7 +71,7 @@ TEST_F(ParkedThreadsTest, OnlyWantedThreadsThatAreParkedRunAJobAndStayParked) {
   for (size_t i = 0; i < vcpus.size(); ++i) {
     auto* seat = parked->seat_of(&vcpus[i]);
     EXPECT_EQ(vcpus[i].jobs, i >= 2 ? 1 : 0);
-    EXPECT_EQ(seat->mark, i == 0 ? Mark::kNone : i == 1 ? Mark::kWanted : Mark::kDone);
+    EXPECT_EQ(seat->mark, i == 0 ? Mark::kNone : i == 1 ? Mark::kWanted : Mark::kGiven);
     EXPECT_EQ(seat->is_parked(), i != 1);
   }
 }
@@ -84,10 +84,13 @@ TEST_F(ParkedThreadsTest, MarksSayWhoHasRunAJobWhileThreadsAreWokenWithoutTheLoc
   for (int round = 0; round < 300; ++round) {
     std::this_thread::yield();
     std::scoped_lock lock(big_lock);
-    for (auto* seat : parked->seats()) seat->mark = Mark::kWanted;
+    for (size_t i = 0; auto* seat : parked->seats()) {
+      seat->mark = Mark::kWanted;
+      if (++i % 7 == 0) parked->start(count_job);
+    }
     parked->run(count_job);
     for (auto* seat : parked->seats()) {
-      ASSERT_EQ(std::exchange(seat->vcpu()->jobs, 0), seat->mark == Mark::kDone ? 1 : 0);
+      ASSERT_EQ(std::exchange(seat->vcpu()->jobs, 0), seat->mark == Mark::kGiven ? 1 : 0);
       ASSERT_EQ(seat->vcpu()->jobs_elsewhere, 0);
     }
   }

@@ -31,6 +31,7 @@ constexpr int kBelowClock = -1, kAboveClock = 0;
 
 constexpr Duration kLongestSpin = 10ms;
 constexpr int kTriesPerYield = 16;
+constexpr size_t kApicsInABatch = 16;
 
 VcpuRounds* installed = nullptr;  // QEMU gives these hooks no context.
 
@@ -202,7 +203,7 @@ void VcpuRounds::handle_kick(Vcpu* vcpu) {
   // While it waits for the last vCPU to stop, QEMU kicks all the others again and again.
   if (!seat->is_parked() || is_idle_(vcpu)) return;
   // Between two APICs, QEMU 7.2 has each vCPU flush the TLB that only TCG uses.
-  if (has_big_lock_() && has_waiting_apics_) return do_work_of(*seat);
+  if (has_big_lock_() && unfinished_apics_ > 0) return do_work_of(*seat);
   if (!stands_in || !is_prepared()) return seat->wake();
   kicked_ = seat;  // It is woken unless the next thing that this thread does is to wait for it.
 }
@@ -278,9 +279,9 @@ void VcpuRounds::get_all_registers() {
 }
 
 void VcpuRounds::put_registers(Vcpu* vcpu) {
-  load_waiting_apics();
+  finish_apics();
   Seat* seat = threads_->seat_of(vcpu);
-  if (seat != nullptr && std::exchange(seat->mark, Mark::kNone) == Mark::kDone) return;
+  if (seat != nullptr && std::exchange(seat->mark, Mark::kNone) == Mark::kGiven) return;
   put_registers_(vcpu);
   if (!expects_load_ || !is_prepared() || vcpu != find_vcpu_(0)) return;
   // The first vCPU has Hyper-V's settings for the whole machine, and the TSC that KVM matches the
@@ -291,25 +292,30 @@ void VcpuRounds::put_registers(Vcpu* vcpu) {
 }
 
 // KVM rebuilds its map of all APICs for each that is set, but only once for those that wait
-// together. Every other part of the stream may send interrupts, and so finds all APICs before it
-// set.
+// together. So they are set in batches, while QEMU parses the next vCPUs. Every other part of the
+// stream may send interrupts, and so finds all APICs before it set.
 void VcpuRounds::load_apic(Object* apic) {
   Seat* seat = threads_->seat_of(reinterpret_cast<Vcpu* const*>(apic)[kParentOfObject]);
-  if (expects_load_ && is_prepared() && seat != nullptr && child_(seat->vcpu(), "lapic") == apic) {
-    if (!std::exchange(has_waiting_apics_, true)) mark_all(Mark::kNone);
-    seat->mark = Mark::kWanted;
-  } else {
-    load_apic_(apic);
+  if (!expects_load_ || !is_prepared() || seat == nullptr ||
+      child_(seat->vcpu(), "lapic") != apic) {
+    finish_apics();
+    return load_apic_(apic);
   }
-  if (has_waiting_apics_ && !is_a_vcpu_next()) load_waiting_apics();
+  if (unfinished_apics_++ == 0) mark_all(Mark::kNone);
+  seat->mark = Mark::kWanted;
+  if (unfinished_apics_ % kApicsInABatch == 0) threads_->start(load_apic_of);
+  if (!is_a_vcpu_next()) finish_apics();
 }
 
-void VcpuRounds::load_waiting_apics() {
-  if (!std::exchange(has_waiting_apics_, false)) return;
-  Step* load = [](Vcpu* vcpu) { installed->load_apic_(installed->child_(vcpu, "lapic")); };
-  threads_->run(load);
+void VcpuRounds::load_apic_of(Vcpu* vcpu) {
+  installed->load_apic_(installed->child_(vcpu, "lapic"));
+}
+
+void VcpuRounds::finish_apics() {
+  if (std::exchange(unfinished_apics_, 0) == 0) return;
+  threads_->run(load_apic_of);
   for (Seat* seat : threads_->seats()) {
-    if (std::exchange(seat->mark, Mark::kNone) == Mark::kWanted) load(seat->vcpu());
+    if (std::exchange(seat->mark, Mark::kNone) == Mark::kWanted) load_apic_of(seat->vcpu());
   }
 }
 

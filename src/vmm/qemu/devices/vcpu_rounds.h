@@ -70,7 +70,8 @@ class VcpuRounds {
   void get_all_registers();
   void put_registers(Vcpu* vcpu);
   void load_apic(Object* apic);
-  void load_waiting_apics();
+  static void load_apic_of(Vcpu* vcpu);
+  void finish_apics();
   bool is_a_vcpu_next() const;
 
   Linker link_;
@@ -126,7 +127,7 @@ class VcpuRounds {
 
   // The big lock covers these.
   Seat* kicked_ = nullptr;  // It has work, and has been left asleep for now.
-  bool has_waiting_apics_ = false;
+  size_t unfinished_apics_ = 0;
 };
 
 }  // namespace pageferry::qemu
