@@ -49,7 +49,8 @@ def report_lines(scenario, report):
     yield (
         f"link: {link['postcopy_busy_share']:.1%} busy in postcopy, bulk ahead "
         f"p99 {link['bulk_ahead_p99_kib']:.0f} max {link['bulk_ahead_max_kib']:.0f} KiB, "
-        f"{link['bytes']} bytes at {link['mover_gbit']:.1f} Gbit"
+        f"{link['bytes']} bytes at {link['mover_gbit']:.1f} Gbit, "
+        f"{link['moving_gbit']:.1f} while data moved"
     )
     if "packets" in scenario["link"] and not report.get("bare"):
         yield (
@@ -59,7 +60,8 @@ def report_lines(scenario, report):
             f"max {link['late_max_us']:.0f} µs"
         )
     yield (
-        f"agents: {agents['source_cores']:.2f} and {agents['destination_cores']:.2f} cores, "
+        f"agents: {agents['source_moving_cores']:.2f} and "
+        f"{agents['destination_moving_cores']:.2f} cores while data moved, "
         f"{agents['extra_memory_mib']:.0f} MiB extra; "
         f"{agents['source_cpu_s'] / gb:.3f} and {agents['destination_cpu_s'] / gb:.3f} "
         "s of CPU a GB"
@@ -95,7 +97,8 @@ def brief_lines(scenario, report):
             f"ahead {link['bulk_ahead_p99_kib']:.0f}/{link['bulk_ahead_max_kib']:.0f}",
             f"late {link['late_max_us'] / 1000:.1f}",
             *[packets] * ("packets" in scenario["link"]),
-            f"cores {agents['source_cores']:.1f}/{agents['destination_cores']:.1f}",
+            f"moving {link['moving_gbit']:.1f}",
+            f"cores {agents['source_moving_cores']:.1f}/{agents['destination_moving_cores']:.1f}",
             *(f"MISSED:{v['field'].rpartition('.')[2]}" for v in limits.missed_musts(report)),
             *[f"VOID: {report['void']}"] * bool(report["void"]),
             *(f"FAILED: {problem}" for problem in report["problems"]),

@@ -52,6 +52,7 @@ def fields_of(scenario):
         *("link.bulk_ahead_p99_kib", "link.bulk_ahead_max_kib"),
         *("link.mover_gbit", "link.tenant_gbit", "link.dropped"),
         *("agents.source_cores", "agents.destination_cores", "agents.extra_memory_mib"),
+        *("link.moving_gbit", "agents.source_moving_cores", "agents.destination_moving_cores"),
         *(f"events[{index}].fired" for index in range(len(scenario["events"]))),
         *(
             f"vms[{n}].{field}"
