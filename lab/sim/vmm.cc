@@ -10,7 +10,8 @@ Vmm::Vmm(World& world, Guest& guest, Role role, std::function<void()> on_exit)
       role_(role),
       on_exit_(std::move(on_exit)),
       memory_(role == Role::kSource ? guest.truth() : Memory(guest.truth().size())),
-      allocated_(guest.allocated_at_first()),
+      allocated_(role == Role::kSource ? guest.allocated_at_first()
+                                       : std::vector<bool>(guest.allocated_at_first().size())),
       vm_state_(role == Role::kDestination),
       protected_(guest.layout().page_limit().value),
       sealed_(protected_.size()),

@@ -48,8 +48,20 @@ void Vmm::scan(Extent pages, bool wanted, const Report& report) const {
 }
 
 // The blocks lie in one chunk.
+void Vmm::note_allocated(Extent pages) {
+  uint64_t first = guest_.block_at(pages.region, pages.offset);
+  for (uint64_t at = 0; at < pages.bytes; at += kChunkBytes) note_touch(first + at / kBlockBytes);
+}
+
+void Vmm::check_allocated(ChunkIndex chunk) const {
+  world_.timeline.require(is_allocated(chunk) || guest_.layout().page_bytes(chunk) == kBlockBytes,
+                          "nothing waits for zeroing", "chunk {} has no huge page yet",
+                          chunk.value);
+}
+
 void Vmm::check_writable(std::span<const Content> blocks) const {
   uint64_t first = blocks.data() - memory_.data();
+  check_allocated({first / kChunkBlocks});
   uint64_t limit = first + blocks.size();
   auto lent = lent_.lower_bound(first);
   bool writable = lent == lent_.end() || lent->first >= limit;

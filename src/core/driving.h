@@ -32,8 +32,9 @@ enum class WaitReason : uint8_t {
   kContended,
   kGrant,
   kTurn,
+  kZeroing,
 };
-inline constexpr size_t kWaitReasons = std::to_underlying(WaitReason::kTurn) + 1;
+inline constexpr size_t kWaitReasons = std::to_underlying(WaitReason::kZeroing) + 1;
 
 // Nothing to do until this time, unless woken or a frame arrives.
 struct Wait {

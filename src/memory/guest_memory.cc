@@ -118,9 +118,15 @@ Result<> GuestMemory::prepare_for_arrival(const Puncher& puncher) const {
   std::vector<Puncher::Hole> holes;
   for (size_t region = 0; region < files_.size(); ++region) {
     if (has_small_pages(region)) note_hole(layout_.whole(region), holes);
-    PF_TRY(bind_to(mappings_[region].bytes(), files_[region].numa));
   }
+  PF_TRY(follow_numa_policy());
   return puncher.punch(holes);
+}
+
+Result<> GuestMemory::follow_numa_policy() const {
+  for (size_t region = 0; region < files_.size(); ++region)
+    PF_TRY(bind_to(mappings_[region].bytes(), files_[region].numa));
+  return {};
 }
 
 uint64_t GuestMemory::small_bytes_on(dev_t device) const {

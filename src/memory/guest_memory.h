@@ -47,6 +47,8 @@ class GuestMemory {
   // Destination: empties the regions of small pages, and has all memory allocated as the VMM's NUMA
   // policy says from now on.
   Result<> prepare_for_arrival(const Puncher& puncher = {}) const;
+  // The second half of that, for an agent that carries on with another's arrival.
+  Result<> follow_numa_policy() const;
 
   // Another arriving VM. The kernel calls the small pages free that it has yet to take.
   struct Promise {

@@ -84,6 +84,8 @@ class Status(NamedTuple):
     is_light: bool = False
     admission: int = 0
     vcpu_stall: bytes = b""
+    follows_allocation: bool = False
+    allocated: bytes = b""
 
 
 class Chunk(NamedTuple):
@@ -197,7 +199,7 @@ _FIELDS = {
     + ("16s", "32s", "B"),
     Reject: ("B", _TEXT, "B"),
     Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBBBBBB")
-    + (*"BBBB", _Items(8, "B")),
+    + (*"BBBB", _Items(8, "B"), "B", _Items(8, "B")),
     Chunk: "QQQQQBB",
     Retired: (),
     StatePart: "QQQ",
