@@ -2,6 +2,7 @@
 
 Each is of the commit that it names. [docs/performance.md](../../docs/performance.md) has the current figures.
 
+- [where-the-time-goes](where-the-time-goes.md): a fault, a move and a rollout at full size, each beside its limit.
 - [known-bugs-of-17adea34](known-bugs-of-17adea34.md): a verdict on each bug that was known before the round of fixes.
 - [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
 - [blackout](blackout.md): where the downtime goes, step by step.

@@ -1,0 +1,42 @@
+# Where the time goes
+
+The main job has three sizes: a fault, one VM's move, and a rollout over a fleet. This page sets each beside the least time
+that the hardware needs. It gets a new section after each big change, and the newest comes first.
+
+**The size.** The largest VM has the target's 768 GiB and 300 vCPUs, but 752 GiB of it are [ballast](../decisions/how-we-measure.md#ballast),
+which is read and not sent. The fleet has the target's 8,000 hosts, with real planners and etcd, but its hosts and moves are simulated.
+All ran on one machine of 32 cores. Separate machines were not borrowed for this: those at hand have 64 GiB at most, and earlier had about
+0.4 Gbit between them, so they could hold neither the VM nor the link.
+
+**The method.** `./dev bench FILE --report` has the guest's own times, each agent's CPU time, and what `pageferry explain` measured of the link
+and of the ten slowest faults. The fleet's figures come from the hosts' records of `./dev bench fleet --keep-logs`, in hours of the fleet's own time.
+
+## Before the direct path: d7f2b579
+On a quiet EPYC without AVX-512, with TLS. full-size ran three times, and the others once. A star marks a void run.
+
+| job | took | limit, and how it is counted | half, 90% and the last were done after | where the time went | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| **A fault** of full-size | p99 7.6, 7.0, 8.3 ms, of 261, 90 and 1,891 faults | 1.6 ms: a round trip and one page's blocks | typical 2.6, 2.4, 3.9 ms; slowest 31, 7, 17 | Differs by run. Behind bulk 32% in one, the wire 35% in one, unexplained 78% in one | Not one cause. Whether there is a storm at all depends on how little the last pass left |
+| of full-size-rows | p99 19.5 ms, of 7,952 | the same | typical 7.8; slowest 64 | The destination's lock 36%, placing 7%, unexplained 52% | Waiting for others: many small pieces, each with turns at that lock |
+| of big-database | p99 8.0 ms, of 8,556 | about 3.8: a bare server in this lab | typical 4.3; slowest 13 | The source's lock 42%, other faults 13%, unexplained 25% | Waiting for others, at the source's lock |
+| of thin-storm | p99 7.6 ms, of 6,247 | 3.8, likewise | typical 4.0; slowest 9.5 | Other faults 28%, locks 19%, a core 19%, unexplained 28%. The link idled 36% of postcopy | The same |
+| of crowd | p99 48 ms, of 9,967 | 27: 300 vCPUs times what a page lacks, on the wire | typical 29; slowest 101 | Other faults 97%. The link was 98% busy | More work: the hottest pages lack the most |
+| **The pause** of full-size | 40, 43, 41 ms | under 5: that of a small VM | | The scan 24 to 37%, the log 17 to 28%, the rest of memory 19 to 44% | The scan and the log grow with the VM's size |
+| **A move** of full-size | 33.6, 34.4, 33.6 s | 12 s: reading 824 GB at the 69 GB/s of eight cores | first pass 28 s, later passes 5 to 6, postcopy 0.2 | The link was busy 28%, and waited for comparing 70%. The agents used 8.4 and 4.9 cores | Computing: the first pass reads zeros at 29 GB/s. A VM that is full would need 264 s on the wire |
+| of big-database, 48 GiB | 27.2 s | 16.5 s: once over 25 Gbit | two passes 21 s, later ones 5, postcopy 0.7 | The link was busy 91% | More work: 73 GB were sent, since the guest rewrites them |
+| of fast-busy-2m, 24 GiB | 4.9 s | 2.1 s: once over 100 Gbit | zeroing 0.7 s, postcopy 4.1 | Busy 50%, TLS and sockets 19%, comparing 14%, other lanes 12% | Computing, on 6.2 and 6.0 cores |
+| **A drain** of ten VMs, fast-drain | 6.5 s\* | 2.0 s: 23 GiB over 100 Gbit | 4.5 s, 6.0 s, 6.5 s | Busy 30 to 39%, comparing 41 to 44%, TLS 7 to 9%, a core 6 to 8% | Waiting for others: small VMs wait their turn on six cores that are full |
+| **A rollout** over 8,000 hosts | 16.1 h | 11.5 h: 20 hosts after one another in each of a cell's 25 places, at 34.5 minutes each | closed to arrivals: 8.3, 13.2, 15.5 h. Granted a reboot: 8.6, 13.5, 15.8. Back: 8.9, 13.8, 16.1 | A host of the first 90% waited 451 minutes for its turn, sent for 18, waited 0.5 between moves and 1 for the grant, and rebooted for 15 | Waiting for others. The last tenth took no longer once their turn came. On average 18.6 of the 25 places were in use |
+
+The rollout's limit takes the moves as the benchmark models them, at 1.5 times their wire time, and leaves out that a host can only be emptied into
+patched memory that is spare. Its planners and etcd were killed three times, which at 250 times life's speed costs the cells that are hit about 0.7 h each time.
+
+**What follows from it.**
+- Faults mostly wait for locks and for each other while the link idles, so their coordination has to change: a direct path at the source, and fewer turns at the destination.
+- The pause is busy with work that grows with the VM, so it needs less to do.
+- At 100 Gbit the cores are full, so each byte has to cost less.
+- The rollout is within 1.4 times its limit, and gets no work on speed.
+
+**Found at this size.** The fleet's benchmark first failed after five minutes, with etcd at its quota of 2 GiB. It compacted once an hour of real time,
+which is 250 hours of the fleet's. With that scaled to 15 s the database peaked at 1,058 MiB, over 88,415 writes. [An earlier run](fleet-evidence.md#the-benchmark) had 21,709,
+and which change quadrupled them was not traced.
