@@ -20,7 +20,7 @@ class StuckBulk : public testing::Test {
     return send(lane);
   }
 
-  void ask_for(PageIndex page) { sender_.handle_request(test_.layout.footprint(page), 1, now_); }
+  void ask_for(PageIndex page) { sender_.handle_requests(std::array{wire::Request{page}}, now_); }
 
   // Returns the frames that the lane sends in 5 ms.
   std::vector<wire::Chunk> send(LaneId lane) {

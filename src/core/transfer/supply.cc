@@ -20,10 +20,9 @@ std::optional<ChunkRange> Supply::take_clean_range(Channel channel,
 
 void Supply::deliver(const Payload& payload) {
   if (const auto* batch = std::get_if<Batch>(&payload)) {
-    for (const Piece& piece : *batch) {
-      table_.handle_delivered(piece);
-      faults_.handle_delivered(piece);
-    }
+    // In this order, a page is looked at once, and not for each of its pieces.
+    for (const Piece& piece : *batch) table_.handle_delivered(piece);
+    for (const Piece& piece : *batch) faults_.handle_delivered(piece);
   } else if (const auto* chunks = std::get_if<ChunkRange>(&payload)) {
     table_.handle_clean_range_delivered(*chunks);
   }
