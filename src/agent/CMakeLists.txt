@@ -111,6 +111,7 @@ pageferry_test(agent
     host/resources/hash_pool_test.cc
     host/records/history_test.cc
     host/records/acquaintances_test.cc host/vmms/launcher_test.cc
+    host/resources/shared_core_test.cc
     host/resources/spare_memory_test.cc
     host/vmms/vm_registry_test.cc
     observing/critical_path_test.cc

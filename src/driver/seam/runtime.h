@@ -30,6 +30,13 @@ class Mutex {
   // It may fail even if the lock is free.
   virtual bool try_lock() = 0;
   virtual void unlock() = 0;
+
+  // The caller holds the lock, and lets go of it while `work` runs, which may block.
+  virtual void release_during(const std::function<void()>& work) {
+    unlock();
+    work();
+    lock();
+  }
 };
 
 // Threads that clean up after themselves. The destructor waits for all of them.
