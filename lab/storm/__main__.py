@@ -11,6 +11,7 @@ from pathlib import Path
 from bare import why_no_kvm
 from bench import batch, clock
 from bench.scenario import load as load_scenario
+from libvirt.bare_domain import DISK_KINDS
 from rig import PROGRAMS, RigError, run_tool
 from rig.tool import add_settings_option
 from rig.units import GiB, MiB, format_size, parse_size
@@ -36,6 +37,8 @@ def _parse_arguments() -> argparse.Namespace:
     add("--downtime-ms", type=int, default=50, metavar="N", help="allowed to both movers [50]")
     add("--switch-after", type=int, metavar="S", help="order postcopy then [after the first pass]")
     add("--disks", type=int, default=0, metavar="N", help="idle ones, on the shared storage [0]")
+    add("--disk-kind", choices=DISK_KINDS, default="qcow2", help="of those [qcow2]")
+    add("--disk-delay-us", type=int, default=0, metavar="N", help="for each call on a file [0]")
     add("--thin", type=parse_size, metavar="SIZE", help="give the VM that much, on small pages")
     add("--qemu", choices=("7.2", "10"), default="10", help="under libvirt 9 or 11 [10]")
     add(
@@ -64,8 +67,9 @@ def _take_turns(
     clock.take_all_cores_back()
     link["cores"] = clock.set_link_cores_aside()
     limits = arguments.downtime_ms, arguments.switch_after, arguments.give_up
-    vm = arguments.qemu, not arguments.qemu_without_tls, arguments.disks, arguments.thin
-    setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits, *vm)
+    vm = arguments.qemu, not arguments.qemu_without_tls, arguments.thin
+    disks = arguments.disks, arguments.disk_kind, arguments.disk_delay_us
+    setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits, *vm, *disks)
     players = {mover: (mover, setup) for mover in arguments.mover or MOVERS}
     for programs in (folder.resolve() for folder in arguments.other_bin):
         players[programs.parent.name] = "pageferry", setup._replace(programs=programs)
