@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "os/side_by_side.h"
 #include "vmm/qemu/hooks/safety.h"
 
 namespace pageferry::qemu {
@@ -31,7 +32,7 @@ extern "C" [[gnu::visibility("default")]] int pthread_create(pthread_t* thread,
   using Create = int(pthread_t*, const pthread_attr_t*, void* (*)(void*), void*);
   static auto* const next = reinterpret_cast<Create*>(::dlsym(RTLD_NEXT, "pthread_create"));
   int error = next(thread, attributes, start, argument);
-  if (error != EAGAIN || !waits_for_room) return error;
+  if (error != EAGAIN || !waits_for_room || is_starting_optional_thread()) return error;
   say("QEMU waits for room for a thread to save the VM; raise its TasksMax or RLIMIT_NPROC");
   // It goes on when the save has ended meanwhile, since its caller would still abort.
   while ((error = next(thread, attributes, start, argument)) == EAGAIN)
