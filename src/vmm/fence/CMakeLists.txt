@@ -4,4 +4,4 @@ pageferry_library(fence
           rbd_mark.cc turn_token.cc
   LINKS pf_os)
 
-pageferry_test(fence SOURCES bounded_store_test.cc crowded_mark_test.cc fence_test.cc image_time_test.cc left_image_test.cc rbd_mark_test.cc)
+pageferry_test(fence SOURCES bounded_store_test.cc crowded_mark_test.cc fence_test.cc image_time_test.cc left_image_test.cc many_images_test.cc rbd_mark_test.cc)

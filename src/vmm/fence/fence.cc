@@ -9,9 +9,11 @@
 #include <thread>
 
 #include "base/vm_spec.h"
+#include "os/side_by_side.h"
 #include "os/wait.h"
 #include "vmm/fence/common_lock.h"
 #include "vmm/fence/left_image.h"
+#include "vmm/fence/own_locks.h"
 
 namespace pageferry::fence {
 namespace {
@@ -41,12 +43,6 @@ std::shared_ptr<BoundedStore> open_own_file(const std::string& path) {
   if (path.empty()) return nullptr;
   return std::make_shared<BoundedStore>(std::make_unique<MarkFile>(Kind::kOwnFile, path),
                                         Patience{.to_let_go = 1s});
-}
-
-bool is_image_at(const MarkStore& file, const std::string& path) {
-  std::error_code error;
-  return file.kind() != Kind::kOwnFile &&
-         (file.path() == path || std::filesystem::equivalent(file.path(), path, error));
 }
 
 }  // namespace
@@ -117,8 +113,7 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   // Under a second name a file would be found locked, by ourselves.
   for (Kind kind : {Kind::kImage, Kind::kBackingImage}) {
     for (const std::string& path : paths_of(kind)) {
-      auto is_it = [&](const Place& place) { return is_image_at(*place.file, path); };
-      if (std::ranges::any_of(places_, is_it)) continue;
+      if (knows_image(path)) continue;
       add_image(kind, path);
       if (kind == Kind::kImage) came_unnamed_ = false;  // This one may be shared.
     }
@@ -184,10 +179,20 @@ bool Fence::has_met_new_holder() {
   return met_holders_.size() > known;
 }
 
+// It asks the storage only about a name that is new.
+bool Fence::knows_image(const std::string& path) const {
+  auto images = places_ | std::views::transform(&Place::file) |
+                std::views::filter([](auto& file) { return file->kind() != Kind::kOwnFile; });
+  std::error_code error;
+  return std::ranges::any_of(images, [&](auto& file) { return file->path() == path; }) ||
+         std::ranges::any_of(images, [&](auto& file) {
+           return std::filesystem::equivalent(file->path(), path, error);
+         });
+}
+
 Result<> Fence::take_image(const std::string& image) {
   ScopedLock lock(mutex_);
-  auto is_it = [&](const Place& place) { return is_image_at(*place.file, image); };
-  if (std::ranges::any_of(places_, is_it)) return {};
+  if (knows_image(image)) return {};
   Place& place = add_image(Kind::kImage, image);
   return judge(place, take_at(place));
 }
@@ -226,6 +231,7 @@ Result<> Fence::check_can_outdate_save() const {
 
 void Fence::probe() {
   ScopedLock lock(mutex_);
+  if (places_.size() > 2) note_own_descriptors();
   for (Place& place : places_) {
     place.note(place.file->kind() == Kind::kBackingImage ? look_below(place) : place.file->probe());
   }
@@ -302,10 +308,11 @@ Result<> Fence::expect(std::span<const std::byte> state) {
     place.watches_for_writes = true;
   }
   // A load that fails is not tried again, and the lock matters only at the start.
-  Result<> seen = at_each_place([this](Place& place) {
+  auto look = [this](Place& place) {
     Result<> looked = look_at(place);
     return !looked && looked.error().kind == kPending ? Result<>() : looked;
-  });
+  };
+  Result<> seen = at_each_place(look, Access::kLooks);
   came_unnamed_ = std::ranges::none_of(places_, &Place::names_copy);
   unlock_unheld();
   return seen ? check_below_as_saved() : seen;
@@ -617,18 +624,28 @@ bool Fence::holds_lock_on(Kind kind) {
 }
 
 // A destination is asked to resume until it does, but a source only a few times. So that waits.
-Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step) {
-  for (Place& place : places_) {
+Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step, Access access) {
+  auto pass = [&, is_source = is_source_](Place& place) {
     Result<> passed =
         judge(place, place.file->kind() == Kind::kBackingImage ? look_below(place) : step(place));
-    if (!passed && passed.error().kind == kFailed && is_source_) passed.error().kind = kPending;
-    PF_TRY(passed);
+    if (!passed && passed.error().kind == kFailed && is_source) passed.error().kind = kPending;
+    return passed;
+  };
+  std::span<Place> rest = places_;
+  for (bool has_image = access == Access::kLooks; !has_image && !rest.empty();) {
+    Place& place = rest.front();
+    PF_TRY(pass(place));
+    has_image = place.file->kind() == Kind::kImage && place.file->is_open();
+    rest = rest.subspan(1);
   }
+  std::vector<Result<>> results(rest.size());
+  run_side_by_side(rest.size(), [&](size_t index) { results[index] = pass(rest[index]); });
+  for (const Result<>& passed : results) PF_TRY(passed);
   return {};
 }
 
 Result<> Fence::look_at_all() {
-  Result<> seen = at_each_place([this](Place& place) { return look_at(place); });
+  Result<> seen = at_each_place([this](Place& place) { return look_at(place); }, Access::kLooks);
   sum_up_troubles();
   return seen;
 }
@@ -638,10 +655,14 @@ Result<> Fence::take_all() {
   PF_TRY(at_each_place([this](Place& place) { return take_at(place); }));
   state_ = State::kTaken;
   // The VMM may write from now on, unless another QEMU keeps it off the image.
+  std::vector<Place*> watched;
   for (Place& place : places_) {
-    place.watches_for_writes = place.watches_for_writes && place.saved_at &&
-                               place.file->is_open() && place.file->is_guarded_by_another_qemu(vm_);
+    place.watches_for_writes = place.watches_for_writes && place.saved_at && place.file->is_open();
+    if (place.watches_for_writes) watched.push_back(&place);
   }
+  run_side_by_side(watched.size(), [&](size_t index) {
+    watched[index]->watches_for_writes = watched[index]->file->is_guarded_by_another_qemu(vm_);
+  });
   return {};
 }
 
@@ -685,20 +706,29 @@ bool Fence::awaits_hand_over() const {
 }
 
 // A source reserves the VM before it stops, so that the pause is no longer for it. A reservation
-// would be in the way of a VMM that locks a whole image. Locks go in the reverse order of their
-// taking, so whoever gets the first finds the others free.
+// would be in the way of a VMM that locks a whole image. The VM's own file is let go of last, so
+// whoever gets that finds the others free.
 void Fence::unlock_unheld() {
   const bool is_fragile = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
   const bool leaves = awaits_hand_over();
+  std::vector<std::function<void()>> slow, rest;
   for (Place& place : places_ | std::views::reverse) {
-    if (!(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||
-        (!is_fragile && place.entry.whole_lock().is_used)) {
-      place.file->end_reservation();
-    } else if (state_ == State::kStopped || leaves) {
-      place.file->reserve(vm_);
-    }
-    if (!holds(place)) place.file->unlock();
+    const bool needs_none = !(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||
+                            (!is_fragile && place.entry.whole_lock().is_used);
+    const bool reserves = !needs_none && (state_ == State::kStopped || leaves);
+    const bool unlocks = !holds(place);
+    const bool changes =
+        (unlocks && place.file->is_open()) || (place.is_reserved ? needs_none : reserves);
+    if (needs_none || reserves) place.is_reserved = reserves;
+    (changes && place.file->kind() == Kind::kImage ? slow : rest)
+        .emplace_back([=, this, &file = *place.file] {
+          if (needs_none) file.end_reservation();
+          if (reserves) file.reserve(vm_);
+          if (unlocks) file.unlock();
+        });
   }
+  run_side_by_side(slow.size(), [&](size_t index) { slow[index](); });
+  for (const std::function<void()>& step : rest) step();
   sum_up_troubles();
 }
 

@@ -161,6 +161,7 @@ class Fence {
     uint64_t save_to_outdate = 0;
     bool has_refused_write = false;  // At the latest update().
     bool is_lent = false;
+    bool is_reserved = false;  // Or that has been tried.
     bool is_suspected = false;
     bool is_left_unguarded = false;   // By a VMM that usually locks its images.
     std::optional<int64_t> stale_on;  // The file system on which the mark has shown a later run.
@@ -169,8 +170,12 @@ class Fence {
     void note(const Result<>& use) { trouble = use ? "" : use.error().message; }
   };
 
-  // Takes the step at one place after another, until one stands in the way.
-  Result<> at_each_place(const std::function<Result<>(Place&)>& step) PF_REQUIRES(mutex_);
+  // Takes the step at all places, and fails as the first that stands in the way does. One that may
+  // lock or write goes from place to place until it has an image's lock, which decides between two
+  // VMMs, and only then takes the others side by side. A step may change nothing but its place.
+  enum class Access : bool { kLooks, kWrites };
+  Result<> at_each_place(const std::function<Result<>(Place&)>& step,
+                         Access access = Access::kWrites) PF_REQUIRES(mutex_);
   Result<> judge(Place& place, const Result<>& step) const;
 
   // The steps. A lock that one takes is left to unlock_unheld().
@@ -197,6 +202,7 @@ class Fence {
   void use_common_lock(bool is_needed) PF_REQUIRES(mutex_);
   bool is_common_lock(const Place& place) const;
   std::vector<std::shared_ptr<MarkStore>> stores_to_renew();
+  bool knows_image(const std::string& path) const PF_REQUIRES(mutex_);
   Result<> take_image(const std::string& image);
   bool has_met_new_holder();
   Result<> try_to_take();

@@ -21,5 +21,7 @@ std::optional<struct flock> find_lock(const Fd& file, off_t byte);
 // For a byte that is locked: whether that is by this process alone. It is unknown if that may not
 // read /proc. The storage is asked, since on FUSE the kernel knows of no locks.
 std::optional<bool> is_own_lock(const Fd& file, off_t byte);
+// Makes the next calls of is_own_lock() quick, for files that are open by now.
+void note_own_descriptors();
 
 }  // namespace pageferry::fence
