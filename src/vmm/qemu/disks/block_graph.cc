@@ -10,6 +10,7 @@
 namespace pageferry::qemu::block_layer {
 
 constexpr unsigned kRoleHoldsData = 0x1;
+constexpr size_t kMostBytesToName = 128;
 
 Driver* find_driver_in(BlockDriverState* node, void* functions) {
   std::span words(reinterpret_cast<void**>(node), 3);  // Only flags come before it.
@@ -18,10 +19,20 @@ Driver* find_driver_in(BlockDriverState* node, void* functions) {
 }
 
 const char* find_options_in(BlockDriverState* node) {
-  constexpr size_t kMostBytesToName = 128;
   const std::string_view start(reinterpret_cast<const char*>(node), kMostBytesToName);
   const size_t at = start.find(R"(json:{")");
   return at != std::string_view::npos ? &start[at] : nullptr;
+}
+
+// Pointers and flags come before it, and a short name could be found among their bytes.
+std::optional<size_t> find_name_in(BlockDriverState* node, std::string_view name) {
+  constexpr size_t kShortestName = 8;
+  const char* const start = reinterpret_cast<const char*>(node);
+  for (size_t at = 0; at < kMostBytesToName && name.size() >= kShortestName; ++at) {
+    if (std::string_view(start + at, name.size()) == name && start[at + name.size()] == '\0')
+      return at;
+  }
+  return {};
 }
 
 std::vector<BdrvChild*> parts_beside(BdrvChild* primary) {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string_view>
 #include <vector>
 
 // What none of QEMU's functions tells of its block nodes. Each of these checks the layout that it
@@ -34,6 +36,9 @@ Driver* find_driver_in(BlockDriverState* node, void* functions);
 // The node's name if that is a list of options, and otherwise null. Call bdrv_refresh_filename()
 // first.
 const char* find_options_in(BlockDriverState* node);
+
+// Where the node keeps that name of its file, if near its start. It is the same for all nodes.
+std::optional<size_t> find_name_in(BlockDriverState* node, std::string_view name);
 
 // The other children of the same parent that hold bytes of its image, such as a qcow2's data file.
 // A backing image is not among them.

@@ -1,6 +1,7 @@
 #include "vmm/qemu/disks/block_layer.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -11,6 +12,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "os/side_by_side.h"
 #include "os/wait.h"
 #include "vmm/qemu/disks/qcow2_revival.h"
 
@@ -144,13 +146,16 @@ std::string file_of(BlockDriverState* node) {
   node = storage_of(node);
   // With nothing below it, QEMU would crash as it looks for the name.
   if (std::ranges::count(kFiltersOfJobs, driver_of(node)) != 0) return qemu().node_name(node);
+  qemu().refresh_name(node);
   // To describe an RBD node QEMU reads the image, and would keep the big lock while Ceph hangs.
-  if (driver_of(node) == "rbd") {
-    qemu().refresh_name(node);
-    if (const char* options = find_options_in(node)) return options;
-  }
+  if (const char* options = driver_of(node) == "rbd" ? find_options_in(node) : nullptr)
+    return options;
+  // A description asks the storage for much else. So the first one shows where nodes keep a name.
+  static std::optional<size_t> name_offset;
+  if (name_offset) return reinterpret_cast<const char*>(node) + *name_offset;
   std::unique_ptr<BlockDeviceInfo, decltype(Functions::free_info)> info(
       qemu().info(nullptr, node, /*flat=*/true, nullptr), qemu().free_info);
+  if (info) name_offset = find_name_in(node, info->file);
   return info ? info->file : qemu().node_name(node);
 }
 
@@ -172,10 +177,11 @@ int in_context_of(BlockDriverState* node, auto call) {
   return std::max(-status, 0);
 }
 
+// The host's cache would answer for storage that has gone.
+void uncache_start(int fd) { ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED); }
+
 int read_start(BdrvChild* storage) {
-  // The host's cache would answer for storage that has gone.
-  if (int fd = descriptor_of(storage->node); fd >= 0)
-    ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED);
+  if (int fd = descriptor_of(storage->node); fd >= 0) uncache_start(fd);
   std::array<char, 512> sector;
   return in_context_of(storage->node,
                        [&] { return qemu().read(storage, 0, sector.size(), sector.data(), 0); });
@@ -194,6 +200,22 @@ Result<> check_storage(BdrvChild* child, std::initializer_list<int> harmless = {
     }
     std::this_thread::sleep_for(kBetweenReads);
   }
+}
+
+// Makes the same reads by QEMU's descriptors, side by side, and returns the children for which that
+// has not worked. QEMU's own read decides on those.
+std::vector<BdrvChild*> without_readable_files(std::vector<BdrvChild*> children) {
+  std::erase(children, nullptr);
+  std::vector<int> descriptors(children.size());
+  std::ranges::transform(children, descriptors.begin(), descriptor_of, &BdrvChild::node);
+  run_side_by_side(children.size(), [&](size_t index) {
+    if (descriptors[index] < 0) return;
+    uncache_start(descriptors[index]);
+    alignas(4 * kKiB) std::array<char, 4 * kKiB> block;  // As O_DIRECT needs it on any device.
+    if (::pread(descriptors[index], block.data(), block.size(), 0) > 0) children[index] = nullptr;
+  });
+  std::erase(children, nullptr);
+  return children;
 }
 
 // Those that have a name. The others are QEMU's own.
@@ -238,6 +260,18 @@ bool is_as_large_as_its_storage(BlockDriverState* node) {
 std::string take_text(const Exports& exports, char* text) {
   std::unique_ptr<char, decltype(exports.g_free)> owner(text, exports.g_free);
   return text != nullptr ? text : "";
+}
+
+bool is_flash(const Exports& exports, BlockBackend* backend) {
+  return take_text(exports, qemu().device_name(backend)).starts_with("/machine/system.flash");
+}
+
+// A job's filter is writable or not by the job's needs.
+bool is_writable(BlockBackend* backend) {
+  BlockDriverState* node = qemu().root(backend)->node;
+  while (std::ranges::count(kFiltersOfJobs, driver_of(node)) != 0 && qemu().filtered_child(node))
+    node = qemu().filtered_child(node)->node;
+  return (qemu().flags(node) & kWritable) != 0;
 }
 
 // On its bus, or else its name. `top` is the file of its top image.
@@ -357,8 +391,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
     Drive drive;
-    std::string device = take_text(exports, qemu().device_name(backend));
-    drive.is_flash = device.starts_with("/machine/system.flash");
+    drive.is_flash = is_flash(exports, backend);
     drive.is_cd = qemu().has_tray(backend);
     std::vector<BdrvChild*> chain = chain_of(backend);
     for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
@@ -374,17 +407,27 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
   return found;
 }
 
-Result<std::vector<std::string>> image_files(const std::string& node_name) {
+Result<std::vector<WritableDisk>> writable_disks(const Exports& exports) {
   PF_TRY(check_exports());
-  BlockDriverState* node = qemu().find_node(node_name.c_str());
-  if (node == nullptr) return fail("QEMU has no block node named {}", node_name);
-  for (std::vector<std::string> files;;) {
-    while (BdrvChild* filtered = qemu().filtered_child(node)) node = filtered->node;
-    files.push_back(file_of(node));
-    BdrvChild* backing = qemu().backing_child(node);
-    if (backing == nullptr) return files;
-    node = backing->node;
+  std::vector<WritableDisk> found;
+  for (BlockBackend* backend : all(qemu().next_backend)) {
+    if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
+    if (is_flash(exports, backend) || !is_writable(backend)) continue;
+    WritableDisk& disk = found.emplace_back();
+    for (BdrvChild* image : chain_of(backend)) {
+      if (driver_of(image->node).empty())
+        return fail("QEMU has given up the disk {} after an error", file_of(image->node));
+      disk.files.push_back(file_of(image->node));
+      disk.has_tables |= has_tables(driver_of(image->node));
+    }
   }
+  return found;
+}
+
+bool has_tables(std::string_view format) {
+  constexpr std::string_view kFormats[] = {"qcow2", "qcow", "qed", "vmdk",
+                                           "vdi",   "vhdx", "vpc", "parallels"};
+  return std::ranges::count(kFormats, format) > 0;
 }
 
 bool has_persistent_bitmaps(const std::string& node_name) {
@@ -459,15 +502,19 @@ Result<> check_can_let_go() {
 }
 
 Result<> check_readable() {
+  std::vector<BdrvChild*> images, parts;
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr) continue;
     for (BdrvChild* image : chain_of(backend)) {
       if (qemu().is_scsi_generic(storage_of(image->node))) continue;
-      // A host's drive may be empty, and another node of the guest's cluster may reserve a disk.
-      PF_TRY(check_storage(image, {ENOMEDIUM, EBADE}));
-      for (BdrvChild* part : parts_of(image)) PF_TRY(check_storage(part));
+      images.push_back(image);
+      std::ranges::copy(parts_of(image), std::back_inserter(parts));
     }
   }
+  // A host's drive may be empty, and another node of the guest's cluster may reserve a disk.
+  for (BdrvChild* image : without_readable_files(images))
+    PF_TRY(check_storage(image, {ENOMEDIUM, EBADE}));
+  for (BdrvChild* part : without_readable_files(parts)) PF_TRY(check_storage(part));
   return {};
 }
 
@@ -478,10 +525,12 @@ Result<> check_can_activate() {
   for (BlockDriverState* node : nodes) {
     if (driver_of(node).empty()) PF_TRY(revive(node));
   }
+  std::vector<BdrvChild*> files;
   for (BlockDriverState* node : nodes) {
     bool is_read_anew = driver_of(node) == "qcow2" || driver_of(node) == "qed";
-    if (is_read_anew && is_inactive(node)) PF_TRY(check_storage(qemu().primary_child(node)));
+    if (is_read_anew && is_inactive(node)) files.push_back(qemu().primary_child(node));
   }
+  for (BdrvChild* file : without_readable_files(files)) PF_TRY(check_storage(file));
   return {};
 }
 

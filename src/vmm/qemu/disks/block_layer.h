@@ -41,9 +41,19 @@ struct Drive {
 
 Result<std::vector<Drive>> drives(const Exports& exports);
 
-// The file of each image from that node down, the top one first. The name that `query-block` gives
-// an image may be the options of its whole chain, which QEMU cuts off at 4,095 bytes.
-Result<std::vector<std::string>> image_files(const std::string& node_name);
+struct WritableDisk {
+  // Of each image, the top one first. The name that `query-block` gives an image may be the options
+  // of its whole chain, which QEMU cuts off at 4,095 bytes.
+  std::vector<std::string> files;
+  bool has_tables = false;  // Any of those.
+};
+
+// The guest's, without a firmware's variables, of which each host has its own copy. It asks nothing
+// of the storage.
+Result<std::vector<WritableDisk>> writable_disks(const Exports& exports);
+
+// Whether QEMU keeps tables of an image of that format in memory.
+bool has_tables(std::string_view format);
 
 // Whether the top image below that node has a dirty bitmap that it stores.
 bool has_persistent_bitmaps(const std::string& node_name);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/units.h"
+#include "os/side_by_side.h"
 #include "os/storage_identity.h"
 #include "os/wait.h"
 #include "vmm/qemu/hooks/safety.h"
@@ -83,20 +84,25 @@ void DiskSurvey::follow_name(block_layer::Image& image, bool may_read) {
   if (are_equal_.contains(both) && are_equal_[both]) image.file = std::move(successor);
 }
 
-Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) {
+DiskSurvey::Sighting DiskSurvey::look_at(block_layer::Image& image) {
   ImageTraits& traits = image.traits;
   traits.storage = image.file ? identify_storage(image.file) : identify_network_disk(traits.name);
-  if (!image.file) return true;
+  if (!image.file) return {};
   // This has a network file system ask its server. If it fails, fstat() tells what is known.
   struct statx fresh{};
   ::statx(image.file.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh);
   struct stat opened{}, named{};
   if (::fstat(image.file.get(), &opened) != 0)
-    return fail_errno("looking at the file that QEMU has open as {}", traits.name);
+    return {.opened = fail_errno("looking at the file that QEMU has open as {}", traits.name)};
   bool has_name = ::stat(traits.name.c_str(), &named) == 0;
   // A manager that passes a descriptor names it so.
   bool is_removed = !has_name && errno == ENOENT && !traits.name.starts_with("/dev/fdset/");
   traits.is_replaced = has_name && !is_same_file(opened, named);
+  return {.opened = opened, .has_its_name = !is_removed && !traits.is_replaced};
+}
+
+void DiskSurvey::identify(block_layer::Image& image, const struct stat& opened, Sampling sampling) {
+  ImageTraits& traits = image.traits;
   if (S_ISREG(opened.st_mode)) {
     traits.inode = opened.st_ino;
     traits.file_bytes = opened.st_size;
@@ -115,7 +121,6 @@ Result<bool> DiskSurvey::identify(block_layer::Image& image, Sampling sampling) 
       bases_.tell(traits, digests.version);
     }
   }
-  return !is_removed && !traits.is_replaced;
 }
 
 Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
@@ -139,10 +144,18 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
       bases_.begin(image, *version);
     }
   }
-  Traits::Disks disks;
+  std::vector<block_layer::Image*> images;
   for (block_layer::Drive& drive : drives) {
+    for (block_layer::Image& image : drive.images) images.push_back(&image);
+  }
+  std::vector<Sighting> sightings(images.size());
+  run_side_by_side(images.size(),
+                   [&](size_t index) { sightings[index] = look_at(*images[index]); });
+  Traits::Disks disks;
+  for (auto sighting = sightings.begin(); block_layer::Drive & drive : drives) {
     for (block_layer::Image& image : drive.images) {
-      bool has_its_name = PF_TRY(identify(image, drive.is_flash ? Sampling::kNone : sampling));
+      const auto& [opened, has_its_name] = *sighting++;
+      identify(image, PF_TRY(opened), drive.is_flash ? Sampling::kNone : sampling);
       if (is_waiting && !has_its_name) {
         return fail(Error::Kind::kRefused,
                     "{} was removed or replaced after QEMU had opened it. Start that QEMU anew",
@@ -154,6 +167,8 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
     // Each host may have its own file for a flash, whose contents travel with the devices' state.
     if (!drive.is_flash) disks[drive.address] = drive.traits;
   }
+  // A network file system hears of each close().
+  run_side_by_side(images.size(), [&](size_t index) { images[index]->file = {}; });
   return disks;
 }
 

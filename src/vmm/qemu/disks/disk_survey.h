@@ -53,8 +53,14 @@ class DiskSurvey {
   // If a read-only image's name has come to stand for another file with the very same data, that
   // file takes its place.
   void follow_name(block_layer::Image& image, bool may_read);
-  // Fills in what the file system knows. Returns whether the image's name still stands for it.
-  Result<bool> identify(block_layer::Image& image, Sampling sampling);
+  struct Sighting {
+    Result<struct stat> opened{};  // All zeros if the image is no file or device.
+    bool has_its_name = true;      // Whether the image's name still stands for it.
+  };
+  // Asks the storage about an image, and notes in its traits where it lies.
+  static Sighting look_at(block_layer::Image& image);
+  // Fills in the other traits.
+  void identify(block_layer::Image& image, const struct stat& opened, Sampling sampling);
 
   const Exports& qemu_;
   const bool changes_cds_;

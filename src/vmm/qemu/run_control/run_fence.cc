@@ -31,16 +31,12 @@ bool is_disk_to_mark(const Json& drive) {
          drive.contains("inserted") && !drive["inserted"].value("ro", false);
 }
 
-bool has_tables(const Json& image) {
-  constexpr std::array kFormats{"qcow2", "qcow", "qed", "vmdk", "vdi", "vhdx", "vpc", "parallels"};
-  return std::ranges::count(kFormats, image.value("format", "")) > 0;
-}
-
 // QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so. If they
 // are lazy by an option, only the image's dirty flag shows that, from its first allocation on.
 bool is_written_as_it_opens(const Json& inserted) {
   const Json* image = &inserted.at("image");
-  while (!has_tables(*image) && image->contains("backing-image"))  // It is a filter.
+  // That is also what lies below a filter.
+  while (!block_layer::has_tables(image->value("format", "")) && image->contains("backing-image"))
     image = &image->at("backing-image");
   return image->value(Json::json_pointer("/format-specific/data/lazy-refcounts"), false) ||
          image->value("dirty-flag", false) ||
@@ -240,7 +236,7 @@ Result<> RunFence::take_for_resume() {
 Result<> RunFence::admit_cont() {
   if (has_refused_resume_) PF_TRY(check());
   gate_.await("start");
-  follow_disks();
+  follow_disks(Look::kForAStart);
   PF_TRY(check_origin());
   return rehearse_start();
 }
@@ -263,9 +259,9 @@ Result<> RunFence::check_origin() {
 }
 
 // Nothing tells of an image that a mirror has brought, or left behind for others to use.
-void RunFence::follow_disks() {
+void RunFence::follow_disks(Look look) {
   if (is_taken()) return;  // By a move, which has just done this.
-  use_disks(list_disks());
+  use_disks(list_disks(look));
   handle_plug();
   keep_renewing();
 }
@@ -277,7 +273,7 @@ void RunFence::pass() {
   gate_.await("start");
   has_run_ = true;
   has_jobs_ = false;  // The lock stands for them.
-  follow_disks();
+  follow_disks(Look::kForAStart);
   forget_stream();
   for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
     Result<> started = start();
@@ -345,35 +341,36 @@ void RunFence::use_disks(const Result<Files>& files) {
   set_disks(files->written, files->backing);
 }
 
-// No monitor can be asked while QEMU starts the VM.
-Result<RunFence::Files> RunFence::list_disks() {
+Result<RunFence::Files> RunFence::list_disks(Look look) {
   return catching([&]() -> Result<Files> {
-    PF_TRY(link_.check());
-    void* answer = nullptr;
-    void* arguments = make_arguments_();
-    query_block_(arguments, &answer, nullptr);
-    free_arguments_(arguments);
-    if (answer == nullptr) return fail("QEMU cannot list its disks");
-    char** text = to_json_(answer);
-    const Json drives = Json::parse(*text, nullptr, false);
-    free_string_(text, 1);
-    free_list_(answer);
     Files files{.have_jobs = may_have_jobs_or_exports()};
-    for (const Json& drive : drives) {
-      if (!is_disk_to_mark(drive)) continue;
-      const Json* image = &drive["inserted"].at("image");
-      auto names = PF_TRY(block_layer::image_files(drive["inserted"].at("node-name")));
-      std::ranges::transform(names, names.begin(), path_for_fence);
-      files.are_fragile |= is_written_as_it_opens(drive["inserted"]);
-      files.written.push_back(names.front());
-      files.backing.insert(files.backing.end(), names.begin() + 1, names.end());
-      files.have_tables |= has_tables(*image);
-      while (image->contains("backing-image")) {  // That is also what lies below a filter.
-        image = &image->at("backing-image");
-        files.have_tables |= has_tables(*image);
-      }
+    for (block_layer::WritableDisk& disk : PF_TRY(block_layer::writable_disks(qemu_))) {
+      std::ranges::transform(disk.files, disk.files.begin(), path_for_fence);
+      files.written.push_back(disk.files.front());
+      files.backing.insert(files.backing.end(), disk.files.begin() + 1, disk.files.end());
+      files.have_tables |= disk.has_tables;
     }
-    return files;
+    const bool is_known = look == Look::kForAStart && files.written == last_listed_.written;
+    files.are_fragile =
+        files.have_tables && (is_known ? last_listed_.are_fragile : PF_TRY(has_fragile_image()));
+    return last_listed_ = files;
+  });
+}
+
+// No monitor can be asked while QEMU starts the VM.
+Result<bool> RunFence::has_fragile_image() {
+  PF_TRY(link_.check());
+  void* answer = nullptr;
+  void* arguments = make_arguments_();
+  query_block_(arguments, &answer, nullptr);
+  free_arguments_(arguments);
+  if (answer == nullptr) return fail("QEMU cannot list its disks");
+  char** text = to_json_(answer);
+  const Json drives = Json::parse(*text, nullptr, false);
+  free_string_(text, 1);
+  free_list_(answer);
+  return std::ranges::any_of(drives, [](const Json& drive) {
+    return is_disk_to_mark(drive) && is_written_as_it_opens(drive["inserted"]);
   });
 }
 

@@ -54,7 +54,11 @@ class RunFence final : public fence::Fence {
   Result<> admit_stream(bool is_at_end);
   Result<> check_origin();
   void pass();
-  void follow_disks();
+
+  // It takes long to find out whether images are fragile, and matters only while the guest stands
+  // still. So a start goes by the last answer, if the disks are the same.
+  enum class Look : bool { kAtAll, kForAStart };
+  void follow_disks(Look look = Look::kAtAll);
 
   struct Files {
     std::vector<std::string> written, backing;
@@ -62,7 +66,8 @@ class RunFence final : public fence::Fence {
     bool are_fragile = false;
     bool have_jobs = false;  // Or exports.
   };
-  Result<Files> list_disks();
+  Result<Files> list_disks(Look look = Look::kAtAll);
+  Result<bool> has_fragile_image();
   void use_disks(const Result<Files>& files);
   void tell_of_local_disk(const Files& files);
   void keep_renewing();
@@ -92,7 +97,8 @@ class RunFence final : public fence::Fence {
   Teller* teller_ = nullptr;
   Synchronized<std::string> told_local_disk_;
   bool is_of_a_boot_ = false;
-  bool is_renewing_ = false;  // Under QEMU's big lock.
+  bool is_renewing_ = false;  // Under QEMU's big lock, like the next.
+  Files last_listed_;
   std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
