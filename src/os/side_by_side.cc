@@ -11,7 +11,7 @@
 namespace pageferry {
 namespace {
 
-constexpr size_t kMostThreads = 16;
+constexpr size_t kMostThreads = 31;
 // Longer than the gaps between the steps of one pause.
 constexpr Duration kLingering = 1s;
 

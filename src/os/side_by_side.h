@@ -7,7 +7,7 @@
 // storage once and not once for each disk.
 namespace pageferry {
 
-// Calls `step` with each number below `count`, up to 17 at a time, and returns when all those calls
+// Calls `step` with each number below `count`, up to 32 at a time, and returns when all those calls
 // have. The caller takes part, so this works without threads too. Threads are started as they are
 // needed, and end after a second without work. A step that throws std::bad_alloc is repeated, and
 // it must throw nothing else. Several threads may call this at once.

@@ -12,13 +12,13 @@ namespace {
 
 TEST(SideBySideTest, StepsThatWaitForEachOtherAllEnd) {
   for (int round = 0; round < 20; ++round) {
-    std::latch all_have_begun(17);
+    std::latch all_have_begun(32);
     std::atomic<size_t> ended = 0;
-    run_side_by_side(17, [&](size_t) {
+    run_side_by_side(32, [&](size_t) {
       all_have_begun.arrive_and_wait();
       ++ended;
     });
-    EXPECT_EQ(ended, 17);
+    EXPECT_EQ(ended, 32);
   }
 }
 

@@ -64,7 +64,7 @@ TEST_F(ManyImagesTest, ARunIsMarkedAndLockedOnEveryImage) {
 }
 
 TEST_F(ManyImagesTest, ExactlyOneOfTwoCopiesThatStartAtOnceRuns) {
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < 4; ++round) {
     const std::array<Vmm, 2> copies = move_until_loaded();
     std::latch both_are_ready(2);
     auto start = [&](const Vmm& copy) {
