@@ -180,6 +180,12 @@ int in_context_of(BlockDriverState* node, auto call) {
 // The host's cache would answer for storage that has gone.
 void uncache_start(int fd) { ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED); }
 
+bool can_read_start(int fd) {
+  uncache_start(fd);
+  alignas(4 * kKiB) std::array<char, 4 * kKiB> block;  // As O_DIRECT needs it on any device.
+  return ::pread(fd, block.data(), block.size(), 0) > 0;
+}
+
 int read_start(BdrvChild* storage) {
   if (int fd = descriptor_of(storage->node); fd >= 0) uncache_start(fd);
   std::array<char, 512> sector;
@@ -202,17 +208,20 @@ Result<> check_storage(BdrvChild* child, std::initializer_list<int> harmless = {
   }
 }
 
-// Makes the same reads by QEMU's descriptors, side by side, and returns the children for which that
-// has not worked. QEMU's own read decides on those.
-std::vector<BdrvChild*> without_readable_files(std::vector<BdrvChild*> children) {
+// Makes the same reads past QEMU, side by side, and returns the children for which that has not
+// worked. QEMU's own read decides on those.
+std::vector<BdrvChild*> without_readable(std::vector<BdrvChild*> children,
+                                         CanRead can_read_rbd = nullptr) {
   std::erase(children, nullptr);
-  std::vector<int> descriptors(children.size());
-  std::ranges::transform(children, descriptors.begin(), descriptor_of, &BdrvChild::node);
+  std::vector<std::pair<int, std::string>> ways;
+  for (BdrvChild* child : children) {
+    const bool is_rbd = can_read_rbd != nullptr && driver_of(storage_of(child->node)) == "rbd";
+    ways.emplace_back(descriptor_of(child->node), is_rbd ? file_of(child->node) : "");
+  }
   run_side_by_side(children.size(), [&](size_t index) {
-    if (descriptors[index] < 0) return;
-    uncache_start(descriptors[index]);
-    alignas(4 * kKiB) std::array<char, 4 * kKiB> block;  // As O_DIRECT needs it on any device.
-    if (::pread(descriptors[index], block.data(), block.size(), 0) > 0) children[index] = nullptr;
+    const auto& [fd, rbd_name] = ways[index];
+    if (fd >= 0 ? can_read_start(fd) : !rbd_name.empty() && can_read_rbd(rbd_name))
+      children[index] = nullptr;
   });
   std::erase(children, nullptr);
   return children;
@@ -501,7 +510,7 @@ Result<> check_can_let_go() {
   return {};
 }
 
-Result<> check_readable() {
+Result<> check_readable(CanRead can_read_rbd) {
   std::vector<BdrvChild*> images, parts;
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr) continue;
@@ -512,9 +521,9 @@ Result<> check_readable() {
     }
   }
   // A host's drive may be empty, and another node of the guest's cluster may reserve a disk.
-  for (BdrvChild* image : without_readable_files(images))
+  for (BdrvChild* image : without_readable(images, can_read_rbd))
     PF_TRY(check_storage(image, {ENOMEDIUM, EBADE}));
-  for (BdrvChild* part : without_readable_files(parts)) PF_TRY(check_storage(part));
+  for (BdrvChild* part : without_readable(parts)) PF_TRY(check_storage(part));
   return {};
 }
 
@@ -530,7 +539,7 @@ Result<> check_can_activate() {
     bool is_read_anew = driver_of(node) == "qcow2" || driver_of(node) == "qed";
     if (is_read_anew && is_inactive(node)) files.push_back(qemu().primary_child(node));
   }
-  for (BdrvChild* file : without_readable_files(files)) PF_TRY(check_storage(file));
+  for (BdrvChild* file : without_readable(files)) PF_TRY(check_storage(file));
   return {};
 }
 

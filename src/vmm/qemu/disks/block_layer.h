@@ -79,8 +79,10 @@ std::vector<std::string> transient_bitmaps();
 // Refuses disks at whose inactivation QEMU would abort or fail, or lose a bitmap that is wanted.
 Result<> check_can_let_go();
 
-// Reads from the storage of each image. It takes no lock on them, and writes nothing.
-Result<> check_readable();
+// Reads from the storage of each image. It takes no lock on them, and writes nothing. Other threads
+// call `can_read_rbd` with QEMU's name of an RBD image, which QEMU reads itself if that says no.
+using CanRead = bool (*)(const std::string& name);
+Result<> check_readable(CanRead can_read_rbd);
 
 // QEMU reads a qcow2 anew as it activates it, and gives it up if that fails. From then on `cont`
 // succeeds without having activated the disks. So this, which revives such an image, has to pass

@@ -50,6 +50,8 @@ std::string identify_network_disk(const std::string& name) {
   return id != 0 ? fmt::format("rbd-id:{:x}", id) : path;
 }
 
+bool can_read_rbd(const std::string& name) { return can_read_rbd_image(path_for_fence(name)); }
+
 }  // namespace
 
 // An update may lie between any samples, so all of both files is read, once.
@@ -129,7 +131,8 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   {
     BigLock lock(qemu_);
     is_waiting = block_layer::awaits_vm();
-    PF_TRY(is_waiting ? block_layer::check_readable() : block_layer::check_can_let_go());
+    PF_TRY(is_waiting ? block_layer::check_readable(can_read_rbd)
+                      : block_layer::check_can_let_go());
     drives = PF_TRY(block_layer::drives(qemu_));
   }
   // Samples can take so long that a description has to go without them, and tell of a reading.

@@ -58,6 +58,12 @@ uint64_t identify_rbd_image(const std::string& path) {
   return image ? (*image)->identity() : 0;
 }
 
+bool can_read_rbd_image(const std::string& path) {
+  OpenImages images = open_images().load();
+  std::erase_if(images, [&](const OpenImage& one) { return one.image->path() != path; });
+  return !images.empty() && std::ranges::all_of(images, &RbdImage::is_readable, &OpenImage::image);
+}
+
 bool has_closed_rbd_image() { return has_closed.exchange(false); }
 
 extern "C" [[gnu::visibility("default")]] int rbd_open(void* pool, const char* name, void** handle,

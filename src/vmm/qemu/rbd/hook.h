@@ -24,6 +24,10 @@ bool may_have_rbd_mark(const std::string& path, uint32_t vm);
 // A hash of the id that the image got as it was created, or 0. It does not wait for Ceph.
 uint64_t identify_rbd_image(const std::string& path);
 
+// Whether QEMU has that image open, and each of its handles can read it. It waits for Ceph. Some
+// thread has to hold QEMU's big lock meanwhile.
+bool can_read_rbd_image(const std::string& path);
+
 // Whether QEMU has closed an image since the last call.
 bool has_closed_rbd_image();
 

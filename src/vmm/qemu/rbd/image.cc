@@ -70,10 +70,12 @@ struct RbdImage::Library {
   PF_FUNCTION(rados_write_op_operate);
   PF_FUNCTION(rbd_get_id);
   PF_FUNCTION(rbd_get_name);
+  PF_FUNCTION(rbd_read);
 #undef PF_FUNCTION
 };
 
-RbdImage::RbdImage(void* pool, void* image) : library_(std::make_unique<Library>()), pool_(pool) {
+RbdImage::RbdImage(void* pool, void* image)
+    : library_(std::make_unique<Library>()), image_(image), pool_(pool) {
   usable_ = identify(pool, image);
 }
 
@@ -138,6 +140,11 @@ Result<> RbdImage::use(const char* step, const std::function<int(void* pool)>& o
   return fail(fence::kind_of_storage_error(-status), "{} {}: {}", step, path_,
               status == kBlocklisted ? "Ceph has blocklisted this host"
                                      : std::generic_category().message(-status));
+}
+
+bool RbdImage::is_readable() const {
+  std::array<char, 512> sector;
+  return library_->rbd_read(image_, 0, sector.size(), sector.data()) > 0;
 }
 
 void RbdImage::close() {

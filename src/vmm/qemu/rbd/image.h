@@ -24,6 +24,8 @@ class RbdImage final : public fence::RbdHeader {
   const std::string& path() const { return path_; }
   // Fails with kNotFound if the image can keep no mark.
   Result<> check() const { return usable_; }
+  // Reads its first sector as QEMU would. QEMU must not close the image meanwhile.
+  bool is_readable() const;
   // Call it before QEMU closes the image. It waits for a call that is under way, and later ones
   // fail.
   void close();
@@ -46,6 +48,7 @@ class RbdImage final : public fence::RbdHeader {
   int reconnect() PF_REQUIRES(mutex_);
 
   const std::unique_ptr<Library> library_;
+  void* const image_;
   std::string path_, space_, header_;
   Client client_;
   Result<> usable_;
