@@ -95,15 +95,16 @@ class Qcow2 {
   }
 
   // Calls `visit(place on the disk, entry)` for each cluster that a guest would read from this
-  // image, while that returns true. Returns whether it got through.
-  bool for_each_cluster(auto visit) {
+  // image, while that returns true. Returns whether it got through. `goes_on` hears of each table,
+  // since a few megabytes can name one empty table millions of times.
+  bool for_each_cluster(auto visit, const std::function<bool(uint64_t bytes)>& goes_on) {
     Bytes tables = first_level_.read(tables_offset_, tables_ * 8);
     if (tables.size() != tables_ * 8) return false;
     for (uint64_t index = 0, per_table = cluster_bytes() / 8; index < tables_; ++index) {
       uint64_t offset = big_endian<uint64_t>(tables, index * 8) & kOffset;
       if (offset == 0) continue;
       Bytes table = second_level_.read(offset, cluster_bytes());
-      if (table.size() != cluster_bytes()) return false;
+      if (table.size() != cluster_bytes() || !goes_on(table.size())) return false;
       for (uint64_t at = 0; at < per_table; ++at) {
         auto entry = big_endian<uint64_t>(table, at * 8);
         bool counts = has_data(entry) || (has_base_ && (entry & kZeros) != 0);
@@ -206,7 +207,7 @@ uint64_t digest_of_data(const Fd& file, ImageKind kind,
     return add(place, image.read_cluster(entry));
   };
   const bool is_read =
-      kind.is_qcow2 ? image.for_each_cluster(add_cluster) : for_each_piece(file, add);
+      kind.is_qcow2 ? image.for_each_cluster(add_cluster, goes_on) : for_each_piece(file, add);
   return is_read ? digest : 0;
 }
 
