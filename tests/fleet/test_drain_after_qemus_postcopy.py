@@ -5,6 +5,7 @@ import signal
 import pytest
 from libvirt import Cloud, LoadedDomain, Move
 from rig import wait_until
+from support.known import known_issue, the_known_issue
 from support.libvirt_fleets import join_a_fleet
 
 pytestmark = pytest.mark.heavy
@@ -49,3 +50,24 @@ def test_the_destinations_libvirtd_stalls_as_postcopy_begins(rig, orderer, libvi
     drain = operate("drain", "alpha")
     assert drain.returncode == 13 and "db1 may have been lost" in drain.stdout
     assert alpha.agent.wait(move.id).outcome == "unknown"
+
+
+@known_issue("a source that cannot ask the destination's agent takes QEMU's word")
+def test_a_lost_domain_is_not_called_completed_if_the_destinations_agent_is_down(rig):
+    cloud = Cloud(rig, qemu_user="root")
+    alpha, beta = cloud.hosts("alpha", "beta")
+    (domain := LoadedDomain(cloud, memory="private", vcpus=1)).boot(alpha)
+    Move(domain, alpha, beta, "--p2p", *FLAGS)
+    wait_until(lambda: alpha.job("db1").get("memory_processed"), "precopy", every=0.1)
+    move = alpha.agent.wait("db1", lambda move: move.phase == "precopy")
+
+    beta.agent.kill()
+    beta.signal_libvirtd(signal.SIGSTOP)
+    alpha.virsh("migrate-postcopy", "db1")
+    alpha.agent.wait(move.id, lambda move: move.progress == 1)
+    beta.kill_libvirtd()
+    beta.start_libvirtd()
+    wait_until(lambda: not alpha.qemu("db1") and not beta.qemu("db1"), "the loss", every=0.2)
+    outcome = alpha.agent.wait(move.id).outcome
+    with the_known_issue():
+        assert outcome != "completed"

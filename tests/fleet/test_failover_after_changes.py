@@ -1,6 +1,8 @@
 """A host that a fenced VM has left boots it after another host's loss, on its present image."""
 
+import contextlib
 import os
+from pathlib import Path
 
 import pytest
 from qemu.versions import QEMU
@@ -8,6 +10,7 @@ from rig import wait_until
 from support.counting import Counting
 from support.fenced import end, refusal_of_a_boot
 from support.images import drive, image, move
+from support.known import known_issue, the_known_issue
 
 pytestmark = pytest.mark.heavy
 
@@ -67,6 +70,24 @@ def test_no_boot_on_an_image_that_the_vm_has_left_since_its_departure(rig, a, b)
     wait_until(lambda: os.getxattr(first, "user.pageferry.fence") != in_use, "the old image's mark")
     b.kill()
     assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
+
+
+@known_issue("an image that was out of reach as a mirror left it is not marked as left")
+def test_no_boot_on_an_image_that_could_not_be_marked_as_left(rig, a, b):
+    def has_given_up():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has ended.
+            names = Path(f"/proc/{vm.process.pid}/task").glob("*/comm")
+            return all(name.read_text() != "pf-left\n" for name in names)
+
+    Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
+    vm = moved(rig, a, b, first)
+    os.rename(first, away := rig.directory / "away")  # As if its storage had failed.
+    changed(rig, vm, mirror)
+    wait_until(has_given_up, "the try at the old image's mark")
+    os.rename(away, first)
+    b.kill()
+    with the_known_issue():
+        assert "would run twice" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
 
 
 def test_a_failover_on_an_image_that_a_stopped_guest_has_come_back_to(rig, a, b):

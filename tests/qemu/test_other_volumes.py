@@ -10,6 +10,7 @@ from rig import wait_until
 from rig.process import Process
 from support.counting import Counting
 from support.images import holds_the_write, move, write
+from support.known import known_issue, the_known_issue
 
 pytestmark = pytest.mark.heavy
 
@@ -72,3 +73,27 @@ def twins(tmp_path):
 def test_files_with_one_inode_number_on_two_file_systems_are_told_apart(rig, a, b, twins):
     here, other = map(raw, twins)
     assert_moves_only_to_its_own(rig, a, b, here, other, here, "nor an exact copy")
+
+
+@pytest.fixture
+def loop_devices(tmp_path):
+    if not os.path.exists("/dev/loop-control"):
+        pytest.skip("this machine has no loop devices")
+    devices = []
+    for file in tmp_path / "ours", tmp_path / "theirs":
+        file.write_bytes(bytes(1 << 20))
+        devices.append(
+            subprocess.check_output(["losetup", "-f", "--show", file], text=True).strip()
+        )
+    yield devices
+    subprocess.run(["losetup", "--detach", *devices], check=True)
+
+
+@known_issue("a volume without an identity passes for any other of its size")
+def test_loop_devices_of_one_size_are_told_apart(rig, a, b, loop_devices):
+    here, other = map(raw, loop_devices)
+    write(Counting(rig, a, QEMU, *here))
+    arriving = Counting(rig, b, QEMU, *other, incoming=True)
+    outcome = a.wait(a.migrate("db1", b).id).outcome
+    with the_known_issue():
+        assert outcome == "failed" or holds_the_write(arriving)
