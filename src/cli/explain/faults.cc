@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/fault_floor.h"
+#include "base/limits.h"
 #include "cli/explain/topics.h"
 
 namespace pageferry::cli {
@@ -114,9 +116,34 @@ void judge(v1::Explanation& into) {
               kWords.advice_on(largest));
 }
 
+void explain_floor(const v1::Facts& facts, v1::Explanation& into) {
+  const v1::DestinationFacts::Crowd& crowd = facts.destination().crowd();
+  const v1::SourceFacts& source = facts.source();
+  Rate link{static_cast<double>(source.link_bytes_per_s())};
+  // A peer may say anything.
+  bool is_sound = crowd.pages() > 0 && crowd.pages() <= kMaxRequests && crowd.bytes() <= 2 * kGiB &&
+                  link >= kSlowestRate && to_ms(source.round_trip_ns()) <= 60e3;
+  if (!is_sound || source.round_trip_ns() == 0) return;
+
+  v1::Explanation::Floor& floor = *into.mutable_floor();
+  Duration least =
+      fault_floor(crowd.pages(), link.time_for(crowd.bytes()), Duration(source.round_trip_ns()));
+  floor.set_floor_ms(to_ms(least.count()));
+  floor.set_p99_ms(to_ms(facts.destination().p99_ns()));
+  floor.set_pages(crowd.pages());
+  floor.set_bytes(static_cast<double>(crowd.bytes()));
+  std::string who = crowd.pages() == 1
+                        ? "one page at a time was waited for, and"
+                        : fmt::format("{} pages were waited for at once, and each", crowd.pages());
+  floor.set_text(fmt::format("The p99 was {}, and this link allows about {}: {} lacked {}.",
+                             time_of(floor.p99_ms()), time_of(floor.floor_ms()), who,
+                             size_of(floor.bytes())));
+}
+
 }  // namespace
 
 void explain_faults(const v1::Facts& facts, v1::Explanation& into) {
+  explain_floor(facts, into);
   Tally together;
   for (const Slow& slow : facts.destination().slow_faults() | std::views::take(kMostFaults)) {
     v1::Explanation::Fault& fault = *into.add_slow_faults();

@@ -55,6 +55,11 @@ std::string faults(const v1::Explanation& explanation) {
   return section("The slowest faults", lines);
 }
 
+std::string floor_of_faults(const v1::Explanation& explanation) {
+  if (!explanation.has_floor()) return "";
+  return section("The floor of faults", wrapped("  ", explanation.floor().text()));
+}
+
 std::string blackout(const Account& account) {
   std::string lines, before;
   double brief_ms = 0;
@@ -112,9 +117,9 @@ std::string gaps(const v1::Explanation& explanation) {
 }  // namespace
 
 std::string explanation_text(const v1::Explanation& explanation) {
-  return wrapped("", explanation.headline()) + verdicts(explanation) + faults(explanation) +
-         blackout(explanation.blackout()) + link(explanation) + precopy(explanation) +
-         gaps(explanation);
+  return wrapped("", explanation.headline()) + verdicts(explanation) +
+         floor_of_faults(explanation) + faults(explanation) + blackout(explanation.blackout()) +
+         link(explanation) + precopy(explanation) + gaps(explanation);
 }
 
 }  // namespace pageferry::cli

@@ -7,6 +7,7 @@
 #include "core/link/link_use.h"
 #include "core/migration/summary.h"
 #include "core/precopy/pass_log.h"
+#include "core/receive/crowding.h"
 #include "core/receive/slowest_faults.h"
 #include "core/stats/blackout_steps.h"
 #include "core/stats/stalls.h"
@@ -35,6 +36,7 @@ struct Observation {
   // At the destination.
   Histogram fault_times;
   SlowestFaults slowest_faults;
+  Crowding::Figures crowding;
   std::vector<Stalls::Account> stalls;
   size_t most_waiting = 0;
   Duration load_faults{};  // For this long the VMM waited for memory while it loaded the VM.
