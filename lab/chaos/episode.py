@@ -35,7 +35,7 @@ def play(episode, keep_logs=None):
     settings["comparing_bytes_per_s"] = COMPARING_BYTES_PER_S
     record.add("episode", **settings, max_blackout_s=MAX_BLACKOUT_MS / 1000)
     config = {"link.rate": f"{episode.gbit}Gbit", "migration.max_blackout": f"{MAX_BLACKOUT_MS}ms"}
-    config |= IMPATIENT if episode.impatient else {}
+    config |= (IMPATIENT if episode.impatient else {}) | episode.config
     if episode.long_first_pass_s is not None:
         config["migration.long_first_pass"] = f"{episode.long_first_pass_s * 1000:.0f}ms"
     if episode.seed // 2 % 2:
