@@ -52,4 +52,4 @@ Each urgent lane touches 512 KiB of its buffer when it starts, and not in the fi
 | 64 stripes | 27.5, 33.3, 29.2 | 4.2, 4.6, 4.1 | 6,244, 5,876, 7,451 | 0.11, 0.13, 0.14 |
 | 4,096 | 6.1, 6.6, 9.2\* | 2.1, 2.2, 3.1\* | 16,729, 15,550, 16,926\* | 0.05, 0.06, 0.17\* |
 
-The 4,096 are for the whole VM, since a process may have only 65,530 mappings. Huge pages keep 64 for each region: each stripe that is opened costs a system call.
+The 4,096 are for the whole VM, since a process may have only 65,530 mappings. Huge pages keep 64 for each region, or 16 if there are more than 16 regions: each stripe that is opened costs the pause a system call.
