@@ -189,7 +189,14 @@ enum {
    * It has no gain in speed to measure, and is off because it cancels. Set it in place of
    * PAGEFERRY_WANT_VM while the manager may hear of that offer first, and then end the source's
    * VMM. See journal/bugs/libvirt/abort-crossed-the-offer.md. */
-  PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8
+  PAGEFERRY_WANT_VM_UNLESS_WHOLE = 1 << 8,
+  /* As `migrate --verify`, if the first orders have it. An older agent passes over it, which
+   * pageferry_move_verifies() shows.
+   *
+   * The VM then arrives whole whatever its log has missed. It is off because all memory is compared
+   * after the pause. Set it until the log has proved itself. See
+   * journal/decisions/unknown-qemus.md. */
+  PAGEFERRY_VERIFY = 1 << 9
 };
 
 typedef struct pageferry_orders {
@@ -359,6 +366,10 @@ void pageferry_note_shutdown(pageferry_vm* vm, int is_shut_down);
  * has yet to be called. A VMM that needs the log for something else may then take it, and has to
  * fail any `collect` that still comes. Any thread may call it, and it does not wait. */
 int pageferry_wants_log(pageferry_vm* vm);
+
+/* Returns 1 if the latest migration from here is known to compare all memory after the pause. A VMM
+ * whose dirty log may miss writes fails `start` otherwise. Any thread may call it. */
+int pageferry_move_verifies(pageferry_vm* vm);
 
 /* Why this thread's last call failed, and what to do about it. */
 const char* pageferry_last_error(void);

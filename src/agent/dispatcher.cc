@@ -100,6 +100,7 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   v1::MigrateRequest request;
   request.set_destination(join_host_port(orders.destination, host_.config.link.urgent_port));
   request.set_bulk_port(host_.config.link.bulk_port);
+  request.set_verify(orders.has(PAGEFERRY_VERIFY));
   request.set_destination_name(PF_TRY(agree_with_destination(host_, vm, orders.destination)));
   Record record = PF_TRY(record_for(request));
   record.id = tie_to_vmm(record.id, vm->presence_id());

@@ -39,6 +39,9 @@ inline constexpr uint64_t kFormerAttemptOffset = 4000;  // Nor must this.
 // And when the source began the move, in milliseconds of this host's Unix time.
 inline constexpr uint64_t kBeganOffset = 3992;  // Nor must this.
 
+// The agent writes 1 here if the migration compares all memory after the pause.
+inline constexpr uint64_t kVerifiesOffset = 3984;  // This must never change.
+
 // The agent writes 1 here once nothing depends on the ledger, and before it tells of the ending.
 inline constexpr uint64_t kSpentOffset = 4088;  // This must never change.
 

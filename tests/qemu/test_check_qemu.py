@@ -1,13 +1,10 @@
 """`pageferry check` tries the host's QEMU, and says of it what a VM would then find."""
 
 import json
-import shutil
-from pathlib import Path
 
 import pytest
 from qemu.versions import QEMU
-from support import ENDLESS
-from support.counting import Counting
+from support.qemu.builds import changed_qemu, qemu_without
 
 pytestmark = pytest.mark.heavy
 
@@ -29,21 +26,6 @@ def check(a, monkeypatch):
         return finding["level"], finding["detail"], text.stdout.splitlines()[-1]
 
     return run
-
-
-def qemu_without(rig, export):
-    """A copy of this machine's, in which that name is misspelt."""
-    return changed_qemu(rig, f"\0{export}\0", f"\0{export.upper()}\0")
-
-
-def changed_qemu(rig, old, new):
-    for folder in ("lib", "share"):
-        (rig.directory / folder).symlink_to(f"/usr/{folder}")
-    (copy := rig.directory / "bin" / QEMU).parent.mkdir()
-    program = Path(shutil.which(QEMU)).read_bytes()
-    copy.write_bytes(program.replace(old.encode(), new.encode()))
-    copy.chmod(0o755)
-    return copy
 
 
 def test_a_qemu_that_works(check, qemu):
@@ -68,16 +50,10 @@ def test_one_without_a_dirty_log(rig, check):
 
 
 @pytest.mark.parametrize("old, new", [("Debian 1:", "Vendor 1:"), ("+deb12", "ubuntu")])
-def test_the_log_of_a_vendors_build_is_not_believed(rig, a, b, check, old, new):
-    level, detail, _ = check(program := changed_qemu(rig, old, new))
+def test_the_log_of_a_vendors_build_is_not_believed(rig, check, old, new):
+    level, detail, _ = check(changed_qemu(rig, old, new))
     assert level == "warning" and new in detail and "not known to be safe" in detail
-    Counting(rig, a, program)
-    arriving = Counting(rig, b, program, incoming=True)
-    begun = a.migrate("db1", b, ENDLESS).id
-    assert a.wait(begun, lambda now: now.passes > 1).tracking == "comparing"
-    a.switch_over(begun)
-    assert a.wait(begun).outcome == "completed"
-    arriving.await_counting()
+    assert "has passed its trial" in detail
 
 
 def test_one_that_is_missing_or_is_a_script(rig, check):

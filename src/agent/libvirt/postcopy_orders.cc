@@ -99,7 +99,11 @@ bool PostcopyOrders::is_wanted(const v1::Migration& move) {
 
 std::string PostcopyOrders::note_for(const v1::Migration& move) {
   if (move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_GIVEN) return "";
-  if (Result<> can = check_can_order(move); !can) return can.error().message;
+  if (Result<> can = check_can_order(move); !can) {
+    const bool is_due = move.postcopy_order() == v1::Migration::POSTCOPY_ORDER_DUE;
+    return (is_due ? "precopy cannot end within the allowed downtime, and " : "") +
+           can.error().message;
+  }
   ScopedLock lock(mutex_);
   auto order = orders_.find(move.id());
   if (order == orders_.end()) return "";

@@ -39,7 +39,7 @@ struct Ledger::Header {
 };
 
 uint64_t Ledger::bytes_for(Role role, const Layout& layout) {
-  static_assert(sizeof(Header) <= kBeganOffset && std::is_trivially_copyable_v<Header>);
+  static_assert(sizeof(Header) <= kVerifiesOffset && std::is_trivially_copyable_v<Header>);
   return role == Role::kSource ? source_bytes(layout) : destination_bytes(layout);
 }
 
@@ -47,6 +47,7 @@ Ledger Ledger::create(std::span<std::byte> memory, const Layout& layout, const R
   PF_CHECK(memory.size() >= bytes_for(record.role, layout));
   Ledger ledger(memory, layout);
   ledger.header().magic = kMagic;
+  word_at(memory, kVerifiesOffset) = record.verify != 0 ? 1 : 0;
   ledger.update([&](Record& stored) { stored = record; });
   word_at(memory, kMoveOffset) = record.id.value;
   if (record.role == Role::kDestination) word_at(memory, kAttemptOffset) = record.attempt.value;

@@ -8,7 +8,7 @@ namespace pageferry::vmm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Attempt, id, destination, is_qemus, obstacle, stage,
                                                 error, started_unix_ms, ended_unix_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, way, why)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, way, why, verifies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, vm, stopped_unix_ms, blocker, refusal,
                                                 local_disk, attempts, verdict)
 
@@ -17,7 +17,7 @@ std::string encode(const Facts& facts) {
 }
 
 Result<Facts> decode_facts(std::string_view packet) {
-  // Each key, value and bracket costs an allocation. Today's facts have at most 166.
+  // Each key, value and bracket costs an allocation. Today's facts have at most 168.
   constexpr size_t kMostTokens = 512;
   auto count = [tokens = size_t{0}](auto&&...) mutable {
     // The parser has no other way to be stopped.

@@ -50,7 +50,8 @@ struct Verdict {
   enum class Way : uint8_t { kUnknown, kPageferry, kPostcopyOnly, kQemu, kNone };
 
   Way way = Way::kUnknown;
-  std::string why;  // As in an error, a second sentence may say what to do.
+  std::string why;        // As in an error, a second sentence may say what to do.
+  bool verifies = false;  // Its dirty log is of use only to a move that verifies.
 
   bool operator==(const Verdict&) const = default;
 };

@@ -138,4 +138,8 @@ int pageferry_wants_log(pageferry_vm* vm) {
   return static_cast<AttachedVm*>(vm)->wants_log() ? 1 : 0;
 }
 
+int pageferry_move_verifies(pageferry_vm* vm) {
+  return static_cast<AttachedVm*>(vm)->move_verifies() ? 1 : 0;
+}
+
 const char* pageferry_last_error(void) { return last_error.c_str(); }

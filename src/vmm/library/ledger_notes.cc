@@ -48,6 +48,11 @@ void LedgerNotes::note_shutdown(bool is_shut_down) {
   write_word(ledger_, kShutDownOffset, is_shut_down ? 1 : 0);
 }
 
+bool LedgerNotes::verifies() {
+  ScopedLock lock(mutex_);
+  return is_sources_ && read_word(ledger_, kVerifiesOffset) == 1;
+}
+
 void LedgerNotes::keep_state(std::span<const std::byte> state) {
   ScopedLock lock(mutex_);
   uint64_t room = read_word(ledger_, kStateNoteOffset), word = state.size() + 1;

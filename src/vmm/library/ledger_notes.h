@@ -24,6 +24,7 @@ class LedgerNotes {
   // Does nothing once the migration has ended.
   void note_shutdown(bool is_shut_down);
   bool is_spent();
+  bool verifies();
   pageferry_move move();
   // In case the VMM dies before an agent has read it. It is no matter if that fails. A state only
   // grows, so one of the same size is not written again.

@@ -31,7 +31,7 @@ class ManagedVm final : private qemu::Manager {
   pollfd poll_request() const { return {bell_.fd(), POLLIN}; }
   News take_news();
 
-  Result<> steer(const pageferry_orders& orders);
+  Result<> steer(pageferry_orders orders);
   void await_settings();
   Result<> check_definition();
   Result<> check_hazards();
@@ -75,6 +75,7 @@ class ManagedVm final : private qemu::Manager {
   std::optional<uint64_t> unfinished_request();
 
   const DomainCommand domain_;
+  const qemu::LogTrust trust_ = qemu::LogTrust::after_trial();
   qemu::Gate gate_;
   qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
   std::future<void> background_;  // It has the next four to itself.
@@ -83,6 +84,7 @@ class ManagedVm final : private qemu::Manager {
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
   bool holds_discards_ = false;
+  bool verifies_ = false;  // The latest move from here.
   Instant next_question_;
   Synchronized<pageferry_vm*> leaving_vm_;  // For QEMU's main thread.
 

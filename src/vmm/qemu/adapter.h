@@ -8,6 +8,7 @@
 #include "base/synchronized.h"
 #include "vmm/qemu/hooks/errand.h"
 #include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/launch/teller.h"
 #include "vmm/qemu/machine.h"
 #include "vmm/qemu/run_control/run_fence.h"
 
@@ -36,6 +37,7 @@ struct Adapter {
   Machine machine;
   RunFence& fence;
   Manager* manager = nullptr;
+  Teller* teller = nullptr;            // Only without a manager.
   std::atomic<bool> arriving = false;  // QEMU's main thread reads it at a shutdown.
   Synchronized<pageferry_vm*> vm;      // For QEMU's own threads. Null unless it is attached.
   std::mutex starting;  // A move may begin before the VM's first `cont` has returned.
@@ -48,6 +50,9 @@ struct Adapter {
 
 // Takes a step once no other thread uses the machine, and its settings are as they should be.
 Result<> with_machine(Adapter& adapter, const std::function<Result<>(Machine&)>& step);
+
+// The verdict of a VM that nothing but its dirty log could hinder.
+vmm::Verdict judge_log(DirtyLog& log);
 
 // The machine has to be open, and nobody else may be using it. `ticket` is for a manager.
 Result<pageferry_vm*> attach(Adapter& adapter, const std::string& name, bool incoming,

@@ -7,6 +7,7 @@
 
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/launch/launch.h"
+#include "vmm/qemu/launch/trial_run.h"
 #include "vmm/qemu/machine.h"
 
 namespace pageferry::qemu {
@@ -19,11 +20,16 @@ Result<TrialResult> try_machine(Fd socket, Gate& gate) {
   auto* machine = new Machine(std::move(monitor), gate, /*managed=*/false);
   PF_TRY(machine->open());
   PF_TRY(machine->traits());
+  DirtyLog& log = machine->dirty_log();
+  log.set_trust(LogTrust::for_trial());
+  Result<> logs = log.start(/*move_verifies=*/true);
+  if (logs) logs = log.test_layout();
+  const Result<> trusted = logs ? log.check_usable() : logs;
   PF_TRY(machine->resume());
-  Result<> logs = machine->dirty_log().start();
   PF_TRY(machine->pause());
-  say(logs ? "QEMU " + version : logs.error().message);
-  return logs ? TrialResult::kMoves : TrialResult::kMovesWithoutLog;
+  say(trusted ? "QEMU " + version : trusted.error().message);
+  if (trusted) return TrialResult::kMoves;
+  return logs ? TrialResult::kMovesIfVerified : TrialResult::kMovesWithoutLog;
 }
 
 [[noreturn]] void end_with(const Result<TrialResult>& result) {

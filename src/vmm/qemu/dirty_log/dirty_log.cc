@@ -4,11 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
 
 #include "base/layout.h"
 #include "os/wait.h"
-#include "vmm/qemu/hooks/build.h"
 #include "vmm/qemu/hooks/mappings.h"
 
 namespace pageferry::qemu {
@@ -60,10 +60,8 @@ void DirtyLog::yield_unless(std::function<bool()> is_wanted) {
   is_wanted_ = std::move(is_wanted);
 }
 
-Result<> DirtyLog::check_usable() {
-  // What the adapter does with the log, and each listed device, was read in the sources of these
-  // releases, and tested on them.
-  PF_TRY(check_build(monitor_, {"7.2", "8.2", "9.2", "10.0", "10.1", "11.1"}, "the dirty log"));
+Result<> DirtyLog::check_usable(bool move_verifies) {
+  PF_TRY(trust_.check(move_verifies));
   PF_TRY(link_.check());
   if (*uses_kvm_ && uses_dirty_ring_())
     return fail("KVM's dirty ring can overflow, and then misses writes");
@@ -71,9 +69,9 @@ Result<> DirtyLog::check_usable() {
   return devices_.check_all_known();
 }
 
-Result<> DirtyLog::start() {
+Result<> DirtyLog::start(bool move_verifies) {
   if (saved_) return fail("the VM has been saved already");
-  PF_TRY(check_usable());
+  PF_TRY(check_usable(move_verifies));
   if (Result<> turned_on = turn_on(); !turned_on) {
     stop();
     return turned_on;
@@ -112,6 +110,49 @@ Result<> DirtyLog::turn_on() {
   // its writes, which leave no mark. QEMU answers no command until it has finished.
   PF_TRY(monitor_.execute("query-status"));
   return {};
+}
+
+// A device writes either by a copy, or through a mapping that it then gives back.
+Result<> DirtyLog::test_layout() {
+  Linker link;
+  void* space = link("address_space_memory");
+  int (*copy)(void* space, uint64_t address, uint64_t attributes, void* data, uint64_t length,
+              bool writes) = link("address_space_rw");
+  void* (*map)(void* space, uint64_t address, uint64_t* length, bool writes, uint64_t attributes) =
+      link("address_space_map");
+  void (*unmap)(void* space, void* data, uint64_t length, bool writes, uint64_t written) =
+      link("address_space_unmap");
+  PF_TRY(link.check());
+
+  using Words = std::array<uint64_t, 8>;
+  constexpr Spot kStart{0, 8 * kMiB};
+  constexpr Words kMarked{0, 0, 0, 1 << 5, 0, 0, 1 << 9};
+  auto in_place = [&] {
+    Words words{};
+    read((offset_of_(ram_.blocks()[0].block) + kStart.offset) / kBytesPerWord, words);
+    return words;
+  };
+  auto taken = [&] {
+    Words words{};
+    take(kStart, words.size() * kBytesPerWord, words);
+    return words;
+  };
+  auto write_and_sync = [&] {
+    BigLock lock(qemu_);
+    char byte = 1;
+    uint64_t length = 1;
+    copy(space, kStart.offset + 3 * kBytesPerWord + 5 * kBlockBytes, 0, &byte, length, true);
+    if (void* data =
+            map(space, kStart.offset + 6 * kBytesPerWord + 9 * kBlockBytes, &length, true, 0))
+      unmap(space, data, length, true, length);
+    sync_(false);
+  };
+  write_and_sync();  // KVM's log may begin with every bit set.
+  taken();
+  write_and_sync();
+  if (in_place() != kMarked || taken() != kMarked || in_place() != Words{})
+    return fail("this QEMU's dirty bitmap has an unknown layout");
+  return guard_.check();
 }
 
 // QEMU exports no way to read its bitmap but to clear it and protect the memory again, which takes

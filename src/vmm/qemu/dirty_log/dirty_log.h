@@ -10,6 +10,7 @@
 #include "vmm/qemu/dirty_log/kvm_syncs.h"
 #include "vmm/qemu/dirty_log/log_guard.h"
 #include "vmm/qemu/hooks/blocker.h"
+#include "vmm/qemu/inspect/log_trust.h"
 
 namespace pageferry::qemu {
 
@@ -32,12 +33,16 @@ class DirtyLog {
   // way of asks this first, and turns the log off by itself. This takes the big lock.
   void yield_unless(std::function<bool()> is_wanted);
 
-  // Fails for a QEMU, or a machine, whose log cannot be trusted.
-  Result<> check_usable();
+  // Fails for a QEMU, or a machine, whose log cannot be trusted in such a move.
+  Result<> check_usable(bool move_verifies = false);
+  void set_trust(LogTrust trust) { trust_ = std::move(trust); }
+  // For the empty machine of a trial, after start(). Fails unless devices' writes are marked where
+  // this expects them.
+  Result<> test_layout();
 
   // The log may be started again after stop(), whatever had made it fail. stop() may be called at
   // any time, and collect() then fails.
-  Result<> start();
+  Result<> start(bool move_verifies);
   Result<> collect(Spot start, uint64_t length, uint64_t* bitmap);
   void stop();
 
@@ -95,6 +100,7 @@ class DirtyLog {
   Devices devices_{ram_};
   LogGuard guard_;
   KvmSyncs kvm_syncs_{ram_};
+  LogTrust trust_;
   std::vector<Spot> unmarked_;     // Blocks that count as written, once the VM has stopped.
   std::vector<uint64_t*> pieces_;  // Of QEMU's bitmap, which never move.
   std::function<bool()> is_wanted_;

@@ -58,18 +58,6 @@ std::optional<Orders> take_orders() {
   return orders;
 }
 
-Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::path& adapter) {
-  // clang-format off
-  std::vector<std::string> command{
-      qemu, "-S", "-nodefaults", "-no-user-config", "-display", "none", "-m", "16M",
-      "-machine", "q35,memory-backend=ram", "-accel", "kvm", "-accel", "tcg",
-      "-object", "memory-backend-memfd,id=ram,size=16M,share=on"};
-  // clang-format on
-  MonitorSockets monitor = PF_TRY(add_monitor(command));
-  preload(adapter, kTrialVariable, std::to_string(monitor.ours.get()));
-  return exec(std::move(command));
-}
-
 bool is_emulator(const std::filesystem::path& program) {
   std::error_code missing;
   return std::filesystem::canonical(program, missing).filename() ==

@@ -27,14 +27,6 @@ Result<> exec_qemu(std::vector<std::string> command, std::string name, bool inco
 // it before there are other threads.
 std::optional<Orders> take_orders();
 
-// A trial of a QEMU ends with one of these exit codes, which QEMU itself never gives, or has
-// failed.
-enum class TrialResult : uint8_t { kMoves = 80, kMovesWithoutLog = 81 };
-inline constexpr const char* kTrialVariable = "PAGEFERRY_QEMU_TRIAL";
-
-// Replaces this process with such a trial. It returns only on failure.
-Result<> exec_trial(const std::filesystem::path& qemu, const std::filesystem::path& adapter);
-
 // On an adopted host, QEMU's usual path is a link to our emulator, and QEMU has moved aside.
 inline constexpr const char* kUsualQemu = "/usr/bin/qemu-system-x86_64";
 inline constexpr const char* kMovedQemu = "/usr/bin/qemu-system-x86_64.distrib";
