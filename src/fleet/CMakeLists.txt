@@ -4,10 +4,12 @@ find_package(CLI11 REQUIRED)
 # The decisions. They have no sockets, threads or clock.
 pageferry_library(fleet
   SOURCES placer.cc released.cc cell.cc cell_claims.cc cell_judge.cc cell_marks.cc cell_moves.cc
-    cell_rollout.cc cell_status.cc cell_witnesses.cc clocks.cc fate.cc host.cc
+    cell_nova.cc cell_rollout.cc cell_stalls.cc cell_status.cc cell_witnesses.cc clocks.cc fate.cc host.cc
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 
 pageferry_test(fleet
-  SOURCES clocks_test.cc drain_test.cc fate_test.cc mishap_test.cc rollout_test.cc witness_test.cc)
+  SOURCES clocks_test.cc drain_test.cc fate_test.cc mishap_test.cc nova_test.cc rollout_test.cc
+    witness_test.cc)
 
 add_subdirectory(planner)
+add_subdirectory(host_client)

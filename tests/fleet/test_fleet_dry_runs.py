@@ -21,7 +21,7 @@ def test_a_dry_run_promises_no_domain_that_pageferry_refuses(rig):
 
         return wait_until(rehearse, f"a dry run that says {words}", every=0.2)
 
-    assert await_rehearsal(["db1", "beta"]).returncode == 0
+    assert await_rehearsal(["db1", "beta", "MOVER", "pageferry"]).returncode == 0
     dimm.write_text(PRIVATE_DIMM)
     with paused(alpha):
         alpha.virsh("attach-device", "db1", dimm)

@@ -34,6 +34,7 @@ std::string state_of(const v1::HostStatus& host) {
 std::string trouble_of(const v1::HostStatus& host) {
   if (host.silent()) return "";
   if (!host.unaccounted().empty()) return host.unaccounted();
+  if (host.has_awaits_nova()) return host.awaits_nova();
   if (!host.disk_problem().empty() || host.expects().empty()) return host.disk_problem();
   return "it expects " + host.expects();
 }
@@ -52,6 +53,8 @@ std::string state_of(const v1::Departure& vm, std::string_view pending = "waitin
   if (vm.phase() != v1::PHASE_UNSPECIFIED) return phase;
   if (vm.to().empty() && !vm.problem().empty()) return "stays: " + vm.problem();
   if (vm.refusal().empty()) return std::string(pending);
+  if (vm.placed_by_nova())
+    return "stays, unless Nova has live_migration_with_native_tls: " + vm.refusal();
   return "stays, unless libvirt.migrate_command passes --tls: " + vm.refusal();
 }
 
@@ -61,11 +64,20 @@ bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.proble
 
 std::string departures_of(const v1::HostStatus& host, std::string_view pending = "waiting") {
   if (host.departures().empty()) return "";
-  std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "STATE"}};
+  std::vector<Row> rows = {{"", "VM", "MEMORY", "TO", "MOVER", "STATE"}};
+  std::string explanations;
   for (const v1::Departure& vm : host.departures()) {
-    rows.push_back({"", vm.vm(), format_size(vm.bytes()), vm.to(), state_of(vm, pending)});
+    bool is_open = vm.placed_by_nova() && vm.to().empty() && !is_homeless(vm);
+    rows.push_back({"", vm.vm(), format_size(vm.bytes()), is_open ? "Nova's choice" : vm.to(),
+                    word_for(vm.verdict()), state_of(vm, pending)});
+    // Its state has that reason already.
+    if (!is_refused(vm) && !is_homeless(vm)) explanations += explanation_of(vm.vm(), vm.verdict());
   }
-  return align(rows);
+  // Only a dry run has verdicts.
+  if (std::ranges::none_of(host.departures(), &v1::Departure::has_verdict)) {
+    for (Row& row : rows) row.erase(row.end() - 2);
+  }
+  return align(rows) + explanations;
 }
 
 std::string headline_of(const v1::HostStatus& host) {
@@ -177,7 +189,8 @@ std::string table(const v1::ListHostsResponse& list) {
     if (!trouble_of(host).empty()) text += fmt::format("{}: {}.\n", host.name(), trouble_of(host));
     text += losses_of(host);
   }
-  for (const auto& [cell, doubt] : std::map(list.doubts().begin(), list.doubts().end())) {
+  for (const auto& [cell, doubt] :
+       std::map<std::string, std::string>(list.doubts().begin(), list.doubts().end())) {
     text += fmt::format("Cell {} has stopped: {}.\n", cell, doubt);
   }
   return text;

@@ -1,6 +1,6 @@
 pageferry_library(planner
   SOURCES config.cc etcd.cc fleet_lock.cc metrics.cc leader.cc seal.cc leader_lease.cc server.cc session.cc
-    split_watch.cc
+    split_watch.cc nova/api.cc nova/calls.cc nova/courier.cc
   LINKS pf_daemon pf_fleet PkgConfig::HTTPLIB)
 
 add_executable(pageferry-planner main.cc)

@@ -30,6 +30,9 @@ Result<PlannerConfig> load_planner_config(const std::filesystem::path& file) {
   in.size("limits.big_vm", limits.big_vm, kMiB, kMaxVmBytes);
   in.text_or_none("limits.group_separators", limits.group_separators);
   in.number("limits.unplanned_reboots", limits.unplanned_reboots, 0, 10'000);
+  in.path("nova.credential", config.nova.credential);
+  in.number("nova.moves_per_host", limits.nova_moves_per_host, 1, kMaxMigrations);
+  limits.asks_nova = !config.nova.credential.empty();
   in.address("metrics.listen", config.metrics.listen);
   PF_TRY(in.finish());
 

@@ -26,6 +26,14 @@ struct PlannerConfig {
 
   Policy limits;
 
+  struct Nova {
+    // With a credential, Nova moves all of the cell's domains, and hears of every cordon. There is
+    // no gain in speed to measure. It is off because only an administrator of that OpenStack can
+    // make one. Set it wherever Nova runs the hosts. See
+    // journal/decisions/draining-through-nova.md.
+    std::filesystem::path credential;
+  } nova;
+
   struct Metrics {
     // Where Prometheus can scrape them. The alerts on a cell need it, and there is no gain in speed
     // to measure. It is off because the port has no TLS and asks nobody who they are. Set it, to an

@@ -3,7 +3,11 @@
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
+#include <semaphore>
 
+#include "daemon/log.h"
+#include "fleet/planner/mutual_tls.h"
+#include "fleet/planner/nova/calls.h"
 #include "net/certs.h"
 #include "net/endpoint.h"
 #include "net/openssl.h"
@@ -18,6 +22,8 @@ using httplib::Response;
 
 // A request keeps its thread while it waits for the host's agent.
 constexpr size_t kThreads = 32;
+// A Nova that hangs leaves the other threads to reboot agents.
+using NovaSlots = std::counting_semaphore<kThreads / 2>;
 
 // One thread serves a connection. Its client was still waiting at this time, since it needs our
 // half of the handshake to write its request.
@@ -49,29 +55,37 @@ void serve(const Request& request, Response& response, auto action) {
   response.status = 200;
 }
 
-// The files may have changed since they were checked, so it all comes from `checked`.
+// Any planner does this, in office or not: the host speaks only for moves that leave it.
+Result<> force_complete(nova::Api* nova, NovaSlots& slots, const Request& request) {
+  if (nova == nullptr) return fail("this planner has no nova.credential");
+  if (!slots.try_acquire())
+    return fail("Nova has yet to answer {} such requests", NovaSlots::max());
+  X509* certificate = SSL_get0_peer_certificate(request.ssl);
+  auto is_caller = [&](const std::string& name) {
+    return openssl::names_one_host(name) && X509_check_host(certificate, name.data(), name.size(),
+                                                            openssl::kNameRules, nullptr) == 1;
+  };
+  Result<> done = nova::force_complete(*nova, request.matches[1], is_caller);
+  slots.release();
+  if (done) log::info("asked Nova to force-complete", {{"instance", request.matches[1].str()}});
+  return done;
+}
+
 bool require_certificates(SSL_CTX& context, SSL_CTX* checked) {
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(checked, &chain);
-  SSL_CTX_set1_cert_store(&context, SSL_CTX_get_cert_store(checked));
-  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_info_callback(&context, [](const SSL* ssl, int where, int) {
     if ((where & SSL_CB_LOOP) != 0 && SSL_get_state(ssl) == TLS_ST_SR_CLNT_HELLO) {
       handshake_began() = now();
     }
   });
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
-  return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
-         SSL_CTX_set_num_tickets(&context, 0) == 1 &&
-         SSL_CTX_use_cert_and_key(&context, SSL_CTX_get0_certificate(checked),
-                                  SSL_CTX_get0_privatekey(checked), chain, 1) == 1;
+  return SSL_CTX_set_num_tickets(&context, 0) == 1 && use_mutual_tls(context, checked);
 }
 
 }  // namespace
 
 Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
-                                                    const Credentials& credentials,
-                                                    Leader& leader) {
+                                                    const Credentials& credentials, Leader& leader,
+                                                    nova::Api* nova) {
   auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
     return require_certificates(context, credentials.context.current().get());
   });
@@ -80,10 +94,22 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
   server->set_payload_max_length(4 * kKiB);
   server->set_keep_alive_max_count(1);
   server->set_tcp_nodelay(true);
-  server->Post("/v1/pre-reboot", [&leader](const Request& request, Response& response) {
-    serve(request, response,
-          [&](const std::string& host) { return leader.grant_reboot(host, handshake_began()); });
-  });
+  auto grant_reboot = [&leader](Leader::Occasion occasion) {
+    return [&leader, occasion](const Request& request, Response& response) {
+      serve(request, response, [&](const std::string& host) {
+        return leader.grant_reboot(host, handshake_began(), occasion);
+      });
+    };
+  };
+  server->Post("/v1/pre-reboot", grant_reboot(Leader::Occasion::kAny));
+  server->Post("/v1/rollout/pre-reboot", grant_reboot(Leader::Occasion::kOnlyInARollout));
+  server->Post("/v1/nova/force-complete/([0-9a-f-]{36})",
+               [nova, slots = std::make_shared<NovaSlots>(NovaSlots::max())](const Request& request,
+                                                                             Response& response) {
+                 serve(request, response, [&](const std::string& /*host*/) {
+                   return force_complete(nova, *slots, request);
+                 });
+               });
   server->Post("/v1/steady-state", [&leader](const Request& request, Response& response) {
     serve(request, response, [&](const std::string& host) {
       return leader.change([&](Cell& cell) { return cell.handle_steady(host, handshake_began()); });

@@ -57,7 +57,9 @@ class Leader {
   Result<> await_unwanted_orders();
 
   // Succeeds only if the host may reboot now. The request was written after `begun`.
-  Result<> grant_reboot(const std::string& host, Instant begun);
+  // With kOnlyInARollout, it neither starts a drain nor rests on one that an operator has ordered.
+  enum class Occasion { kAny, kOnlyInARollout };
+  Result<> grant_reboot(const std::string& host, Instant begun, Occasion occasion);
 
  private:
   void stand_for_election(std::stop_token stop);

@@ -6,6 +6,7 @@
 #include "daemon/metrics_server.h"
 #include "fleet/planner/fleet_lock.h"
 #include "fleet/planner/metrics.h"
+#include "fleet/planner/nova/courier.h"
 #include "fleet/planner/server.h"
 #include "net/certs.h"
 #include "net/listener.h"
@@ -36,9 +37,10 @@ Result<Keys> load_keys(const PlannerConfig& config) {
 
 class Planner {
  public:
-  Planner(std::filesystem::path file, const PlannerConfig& config, Keys keys)
+  Planner(std::filesystem::path file, const PlannerConfig& config, Keys keys, nova::Api* nova)
       : file_(std::move(file)),
         config_(config),
+        nova_(nova),
         own_(keys.own),
         tls_(own_.context),
         // An old copy of the intent is sealed with the very bytes of the file.
@@ -49,6 +51,7 @@ class Planner {
     PF_TRY(listen());
     std::unique_ptr<MetricsServer> metrics = MetricsServer::start(
         config_.metrics.listen, MetricsServer::kPlannerPort, [&] { return collect(); });
+    auto courier = nova_ != nullptr ? std::make_unique<nova::Courier>(*nova_, leader_) : nullptr;
     log::info("ready", {{"version", PAGEFERRY_VERSION}, {"cell", config_.cell}});
     serve_until_stopped(
         {.reload = [&] { return reload(); }, .check_pulse = [&] { return leader_.check_pulse(); }});
@@ -59,7 +62,7 @@ class Planner {
  private:
   Result<> listen() {
     server_ = PF_TRY(Server::start(config_, own_, leader_));
-    fleet_lock_ = PF_TRY(FleetLock::start(config_, own_, leader_));
+    fleet_lock_ = PF_TRY(FleetLock::start(config_, own_, leader_, nova_));
     return {};
   }
 
@@ -89,6 +92,7 @@ class Planner {
 
   const std::filesystem::path file_;
   const PlannerConfig& config_;
+  nova::Api* const nova_;  // Null without a credential.
   Credentials own_;
   Synchronized<TlsContext> tls_;  // That of `own_`, for scrapes.
   Leader leader_;
@@ -102,8 +106,10 @@ Result<> run(const std::filesystem::path& file, bool only_check) {
   PlannerConfig config = PF_TRY(load_planner_config(file));
   log::set_level(config.log_level);
   Keys keys = PF_TRY(load_keys(config));
+  std::unique_ptr<nova::Api> nova;
+  if (config.limits.asks_nova) nova = PF_TRY(nova::Api::open(config.nova.credential));
   if (only_check) return Listener::check(PF_TRY(Endpoint::resolve(config.listen, config.port)));
-  return Planner(file, config, std::move(keys)).serve();
+  return Planner(file, config, std::move(keys), nova.get()).serve();
 }
 
 }  // namespace

@@ -1,0 +1,325 @@
+#include "fleet/testing.h"
+
+namespace pageferry::fleet {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using enum NovaEnding::Kind;
+using enum NovaService::Status;
+
+const NovaEnding kNoHost{kNotBegun, "No valid host"};
+
+// A Nova whose moves are QEMU's own, so that no agent reports them.
+class UnderNova : public CellTest {
+ protected:
+  UnderNova() {
+    policy_.asks_nova = true;
+    for (const char* name : {"a", "b"}) {
+      add_host(name, 100, name);
+      nova_[name] = {};
+    }
+    add_instance("a", "big", 20);
+    add_instance("a", "small", 10);
+  }
+
+  void add_instance(const std::string& host, const std::string& name, uint64_t gib) {
+    add_vm(host, name, gib);
+    v1::Vm& vm = *hosts_.at(host).report.mutable_vms()->rbegin();
+    vm.set_managed(true);
+    vm.set_obstacle("it is libvirt's; use `virsh migrate`, or set libvirt.migrate_command");
+    nova_[host].instances.push_back({name, name, "ACTIVE", false, true});
+  }
+
+  void rounds(int count = 3) {
+    for (; count > 0; --count) {
+      if (auto errands = cell_->take_nova_errands()) cell_->handle_nova_answers(answer(*errands));
+      pass(2s);
+    }
+  }
+
+  NovaAnswers answer(const NovaErrands& errands) {
+    NovaAnswers answers{.term = errands.term};
+    for (const auto& [name, errand] : errands.hosts) {
+      answers.hosts[name] = fail("it is down");
+      if (is_down_) continue;
+      NovaService::Status& status = nova_.at(errand.host).service.status;
+      if (errand.disabled && status != kDisabledByOthers)
+        status = *errand.disabled ? kDisabledByUs : kEnabled;
+      asked_.insert(asked_.end(), errand.move.begin(), errand.move.end());
+      for (const std::string& id : errand.follow) answers.endings.insert(endings_.extract(id));
+      answers.hosts[name] = nova_.at(errand.host);
+    }
+    NovaServices services;
+    for (const auto& [name, host] : nova_) services[name] = host.service;
+    if (errands.lists_services) answers.services = services;
+    if (errands.lists_services && is_down_) answers.services = fail("it is down");
+    return answers;
+  }
+
+  void domain_leaves(const std::string& name) {
+    auto& vms = *hosts_.at("a").report.mutable_vms();
+    vms.erase(std::ranges::find(vms, name, &v1::Vm::name));
+  }
+
+  void nova_finishes(const std::string& name, NovaEnding ending = {}) {
+    std::erase_if(nova_["a"].instances, [&](const NovaInstance& one) { return one.id == name; });
+    endings_[name] = std::move(ending);
+  }
+
+  void start_rollout() {
+    v1::RolloutPlan plan;
+    plan.set_name("june");
+    plan.set_max_out_per_cell(10);
+    plan.set_max_out_per_rack(10);
+    plan.set_max_failures(2);
+    plan.set_max_fault_p99_ms(50);
+    ASSERT_TRUE(cell_->start_rollout(plan));
+  }
+
+  void patch(const std::string& host) {
+    ASSERT_TRUE(may_reboot(host));
+    reboot(host);
+    rounds(1);
+    nova_[host].service.heartbeat += "+";
+    rounds();
+  }
+
+  v1::HostStatus status() { return cell_->status("a").value(); }
+
+  std::map<std::string, NovaHost> nova_;
+  std::map<std::string, NovaEnding> endings_;
+  std::vector<std::string> asked_;
+  bool is_down_ = false;
+};
+
+TEST_F(UnderNova, ADrainAsksForOneMoveAtATimeAndOrdersNoneItself) {
+  elect();
+  drain("a");
+  rounds(6);
+  EXPECT_EQ(nova_["a"].service.status, kDisabledByUs);
+  EXPECT_THAT(asked_, ElementsAre("big"));
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_EQ(status().departures(0).to(), "");
+
+  domain_leaves("big");
+  nova_finishes("big");
+  rounds();
+  EXPECT_THAT(asked_, ElementsAre("big", "small"));
+}
+
+TEST_F(UnderNova, ARebootNeedsOurOwnProof) {
+  elect();
+  drain("a");
+  nova_["a"].instances.clear();
+  rounds();
+  EXPECT_FALSE(may_reboot("a"));
+  EXPECT_THAT(status().departures(0).problem(), HasSubstr("Nova has no such instance"));
+}
+
+TEST_F(UnderNova, ARebootAlsoWaitsUntilNovaHasFinishedWhicheverPlannerAsked) {
+  elect();
+  drain("a");
+  domain_leaves("big");
+  domain_leaves("small");
+  nova_["a"].instances = {{"small", "small", "MIGRATING", true, true}};
+  elect();
+  rounds();
+  nova_["a"].instances.clear();
+  rounds();
+  EXPECT_FALSE(may_reboot("a"));
+  EXPECT_EQ(status().state(), v1::HostStatus::STATE_DRAINING);
+  EXPECT_THAT(status().awaits_nova(), HasSubstr("finish the move of small"));
+
+  nova_finishes("small");
+  rounds();
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(UnderNova, OnlyAnInstanceThatNovaTakesToRunThereHoldsARebootUp) {
+  elect();
+  domain_leaves("big");
+  domain_leaves("small");
+  nova_["a"].instances = {{"big", "big", "SHUTOFF"}, {"small", "small", "ERROR", false, true}};
+  drain("a");
+  rounds();
+  EXPECT_EQ(status().awaits_nova(), "Nova still has small there, as ERROR");
+  EXPECT_FALSE(may_reboot("a"));
+  nova_["a"].instances.pop_back();
+  rounds();
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(UnderNova, NothingMovesOrRebootsWhileNovaIsDown) {
+  is_down_ = true;
+  elect();
+  drain("a");
+  drain("b");
+  rounds();
+  EXPECT_EQ(status().awaits_nova(), "it is down");
+  EXPECT_THAT(moving(), IsEmpty());
+  EXPECT_FALSE(may_reboot("b"));
+  is_down_ = false;
+  rounds();
+  EXPECT_TRUE(may_reboot("b"));
+  // The cell has no room left, but Nova may have.
+  EXPECT_THAT(asked_, ElementsAre("big"));
+}
+
+TEST_F(UnderNova, ACordonDisablesTheHostUntilAnyPlannerHasEndedIt) {
+  elect();
+  ASSERT_TRUE(cell_->cordon("a"));
+  rounds();
+  EXPECT_EQ(nova_["a"].service.status, kDisabledByUs);
+  ASSERT_TRUE(cell_->uncordon("a"));
+  pass();
+  elect();
+  rounds();
+  EXPECT_EQ(nova_["a"].service.status, kEnabled);
+  EXPECT_THAT(asked_, IsEmpty());
+  EXPECT_THAT(cell_->take_nova_errands().value().hosts, IsEmpty());
+}
+
+TEST_F(UnderNova, ARolloutCountsOnNoRoomThatNovaWillNotUse) {
+  add_instance("b", "third", 90);
+  nova_["b"].service.status = kDisabledByOthers;
+  add_pool("b", 100, 2 * kMiB);
+  elect();
+  rounds();
+  start_rollout();
+  rounds();
+  EXPECT_THAT(cell_->rollout().out(), IsEmpty());
+  nova_["b"].service.status = kEnabled;
+  rounds(35);
+  EXPECT_THAT(asked_, ElementsAre("big"));
+}
+
+TEST_F(UnderNova, ARolloutPausesForFailuresThatNoAgentTellsOf) {
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  for (int failures = 0; failures < 2; ++failures) {
+    rounds(4);
+    ASSERT_EQ(asked_.size(), failures + 1);
+    endings_[asked_.back()] = {kFailed, "operation failed"};
+  }
+  rounds(10);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("operation failed"));
+  EXPECT_EQ(asked_.size(), 2);
+  EXPECT_EQ(nova_["b"].service.status, kEnabled);
+}
+
+TEST_F(UnderNova, ARolloutPausesAtOnceForAnInstanceInError) {
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  rounds(4);
+  domain_leaves("big");
+  nova_finishes("big", {kMoved, "Failed to activate binding", true});
+  rounds();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("big in ERROR"));
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+}
+
+TEST_F(UnderNova, AMoveThatTheAgentTellsOfCountsOnce) {
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  rounds(4);
+  v1::Migration& move = *hosts_.at("a").report.add_migrations();
+  move.set_id("1");
+  move.set_vm("big");
+  move.set_role(v1::ROLE_SOURCE);
+  move.set_peer("b");
+  hosts_.at("a").report.mutable_vms(0)->set_state(v1::Vm::STATE_LEAVING);
+  rounds();
+  EXPECT_EQ(status().departures(0).to(), "b");
+  end_move("a", "big");
+  nova_finishes("big");
+  rounds();
+  EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
+  EXPECT_THAT(asked_, ElementsAre("big", "small"));
+}
+
+TEST_F(UnderNova, AnInstanceThatNovaCannotPlaceHoldsItsHostUpAndPausesNothing) {
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  for (int i = 0; i < 40; ++i, rounds(1)) endings_["big"] = endings_["small"] = kNoHost;
+  EXPECT_GT(asked_.size(), 4);
+  EXPECT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_RUNNING);
+  EXPECT_EQ(cell_->rollout().rollout().moves_failed(), 0);
+  EXPECT_EQ(status().departures(0).problem(), "No valid host");
+}
+
+TEST_F(UnderNova, OfTwoHostsThatNeedEachOtherOneGivesItsTurnBack) {
+  add_host("c", 100, "c");
+  nova_["c"] = {};
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  rounds();
+  patch("c");
+  ASSERT_THAT(cell_->rollout().out(), SizeIs(2));
+
+  auto is_enabled = [&](const char* host) { return nova_[host].service.status == kEnabled; };
+  std::vector<std::string> placed;
+  for (size_t answered = 0, round = 0; round < 20; ++round, rounds(1)) {
+    for (; answered < asked_.size(); ++answered) {
+      const std::string& instance = asked_[answered];
+      if (is_enabled(instance == "third" ? "a" : "b")) {
+        placed.push_back(instance);
+      } else {
+        endings_[instance] = kNoHost;
+      }
+    }
+  }
+  EXPECT_TRUE(is_enabled("a"));
+  EXPECT_THAT(placed, ElementsAre("third"));
+  EXPECT_THAT(cell_->rollout().out(), SizeIs(1));
+}
+
+TEST_F(UnderNova, AHostStaysOutUntilItsNovaComputeHasReportedSinceTheReboot) {
+  elect();
+  start_rollout();
+  rounds();
+  ASSERT_TRUE(may_reboot("b"));
+  reboot("b");
+  rounds(10);
+  EXPECT_THAT(cell_->status("b")->awaits_nova(), HasSubstr("nova-compute has yet to report"));
+  EXPECT_EQ(nova_["b"].service.status, kDisabledByUs);
+  EXPECT_THAT(asked_, IsEmpty());
+  nova_["b"].service.heartbeat = "later";
+  rounds(6);
+  EXPECT_EQ(nova_["b"].service.status, kEnabled);
+  EXPECT_THAT(asked_, ElementsAre("big"));
+}
+
+TEST_F(UnderNova, ARebootWaitsForAMoveThatNovaHasAimedAtTheHost) {
+  elect();
+  nova_["b"].arriving = {"big"};
+  drain("b");
+  rounds();
+  EXPECT_FALSE(may_reboot("b"));
+  nova_["b"].arriving.clear();
+  rounds();
+  EXPECT_TRUE(may_reboot("b"));
+}
+
+TEST_F(UnderNova, AMigrationThatNovaLeavesOpenHoldsARebootUpOnlyForAWhile) {
+  domain_leaves("small");
+  nova_["a"].instances.pop_back();
+  elect();
+  drain("a");
+  rounds();
+  domain_leaves("big");
+  for (int i = 0; i < 50; ++i, rounds(1)) nova_finishes("big", {.is_cleaning_up = true});
+  EXPECT_FALSE(may_reboot("a"));
+  for (int i = 0; i < 15; ++i, rounds(1)) nova_finishes("big", {.is_cleaning_up = true});
+  EXPECT_TRUE(may_reboot("a"));
+}
+
+}  // namespace
+}  // namespace pageferry::fleet

@@ -1,0 +1,202 @@
+#include "fleet/planner/nova/calls.h"
+
+#include <algorithm>
+#include <array>
+
+#include "daemon/printable.h"
+
+namespace pageferry::fleet::nova {
+namespace {
+
+using enum NovaEnding::Kind;
+using enum NovaService::Status;
+
+// Nova stores this, and every later release has to know its own by it.
+constexpr const char* kOurReason = "pageferry has taken it out of service";
+constexpr const char* kHost = "OS-EXT-SRV-ATTR:host";
+constexpr const char* kDomain = "OS-EXT-SRV-ATTR:instance_name";
+constexpr size_t kMostReasonBytes = 300;
+constexpr int kMostPages = 100;
+// Nova lists the latest first, and a host has far fewer open at once.
+constexpr int kLatestMigrations = 100;
+
+std::string words_in(const Json& object, const char* key) {
+  return printable(text_in(object, key).substr(0, kMostReasonBytes));
+}
+
+NovaService::Status status_of(const Json& service) {
+  if (text_in(service, "status") != "disabled") return kEnabled;
+  std::string reason = text_in(service, "disabled_reason");
+  if (reason == kOurReason) return kDisabledByUs;
+  return reason.starts_with("AUTO: ") ? kDisabledForNow : kDisabledByOthers;
+}
+
+NovaInstance instance_of(const Json& server) {
+  constexpr int kRunning = 1;
+  constexpr int kPaused = 3;
+  const Json& power = member(server, "OS-EXT-STS:power_state");
+  return {.id = words_in(server, "id"),
+          .domain = words_in(server, kDomain),
+          .status = words_in(server, "status"),
+          .has_task = !text_in(server, "OS-EXT-STS:task_state").empty(),
+          .is_powered = power == kRunning || power == kPaused};
+}
+
+// A status that we do not know counts as open.
+bool is_open(const Json& migration) {
+  constexpr std::array kEndings = {"completed", "error", "failed",  "cancelled",
+                                   "confirmed", "done",  "reverted"};
+  return std::ranges::count(kEndings, text_in(migration, "status")) == 0;
+}
+
+std::string path_of(const std::string& instance) { return "/servers/" + escaped(instance); }
+
+// An answer that lacks its list must not pass for an empty one.
+Result<Json> get_with(Api& api, const std::string& path, const char* key) {
+  Json answer = PF_TRY(api.get(path));
+  if (member(answer, key).is_structured()) return answer;
+  return fail("Nova's answer to {} has no {}", path, key);
+}
+
+Result<Json> get_part(Api& api, const std::string& path, const char* key) {
+  return member(PF_TRY(get_with(api, path, key)), key);
+}
+
+// Returns null for an instance that has been deleted.
+Result<Json> get_server(Api& api, const std::string& instance) {
+  Result<Json> server = get_part(api, path_of(instance), "server");
+  if (!server && server.error().kind == Error::Kind::kNotFound) return Json();
+  // So it is with a cell whose database is down, or a role that may not see hosts.
+  if (server && !server->contains(kHost)) return fail("Nova does not tell where {} is", instance);
+  return server;
+}
+
+Result<NovaServices> services_with(Api& api, const std::string& filter) {
+  const Json list = PF_TRY(get_part(api, "/os-services?binary=nova-compute" + filter, "services"));
+  NovaServices services;
+  for (const Json& service : list) {
+    services[text_in(service, "host")] = {text_in(service, "id"), status_of(service),
+                                          text_in(service, "state") == "up",
+                                          text_in(service, "updated_at")};
+  }
+  return services;
+}
+
+// Nova lists the latest action first.
+std::string why_it_stayed(Api& api, const std::string& instance) {
+  std::string path = path_of(instance) + "/os-instance-actions";
+  const Json actions = api.get(path + "?limit=10").value_or(Json());
+  for (const Json& action : member(actions, "instanceActions")) {
+    if (text_in(action, "action") != "live-migration") continue;
+    const Json all = api.get(path + "/" + escaped(text_in(action, "request_id"))).value_or(Json());
+    for (const Json& event : member(member(all, "instanceAction"), "events")) {
+      if (std::string why = words_in(event, "details"); !why.empty()) return "Nova says: " + why;
+    }
+    break;
+  }
+  return fmt::format("Nova has left it here; see `openstack server event list {}`", instance);
+}
+
+}  // namespace
+
+Result<NovaServices> list_services(Api& api) { return services_with(api, ""); }
+
+Result<NovaService> find_service(Api& api, const std::string& host) {
+  NovaServices services = PF_TRY(services_with(api, "&host=" + escaped(host)));
+  // Of a cell whose database is down, Nova lists only the hosts' names.
+  if (services[host].id.empty()) return fail("Nova does not list its compute service");
+  return services[host];
+}
+
+Result<> set_disabled(Api& api, const NovaService& service, bool disabled) {
+  Json change = {{"status", disabled ? "disabled" : "enabled"}};
+  if (disabled) change["disabled_reason"] = kOurReason;
+  PF_TRY(api.put("/os-services/" + escaped(service.id), change));
+  return {};
+}
+
+// Nova leaves out a filter that the caller may not use, and the names of hosts and domains too.
+// Its link to the next page may name an address that only a proxy reaches, so that is not followed.
+Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& host) {
+  std::vector<NovaInstance> instances;
+  std::string marker;
+  for (int page = 0; page < kMostPages; ++page) {
+    std::string path = "/servers/detail?all_tenants=1&host=" + escaped(host) + marker;
+    const Json answer = PF_TRY(get_with(api, path, "servers"));
+    for (const Json& server : answer["servers"]) {
+      if (text_in(server, kDomain).empty())
+        return fail("Nova does not tell where instances are; check the role of nova.credential");
+      if (text_in(server, kHost) == host) instances.push_back(instance_of(server));
+      marker = "&marker=" + escaped(text_in(server, "id"));
+    }
+    if (answer["servers"].empty() || member(answer, "servers_links").empty()) return instances;
+  }
+  return fail("Nova's list of instances has more than {} pages", kMostPages);
+}
+
+// A migration stays open for good if its nova-compute is killed, so the instance has the last word.
+Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host) {
+  std::string path =
+      fmt::format("/os-migrations?host={}&limit={}", escaped(host), kLatestMigrations);
+  std::vector<std::string> arriving;
+  for (const Json& migration : PF_TRY(get_part(api, path, "migrations"))) {
+    if (!is_open(migration) || text_in(migration, "dest_compute") != host) continue;
+    const Json server = PF_TRY(get_server(api, text_in(migration, "instance_uuid")));
+    if (NovaInstance instance = instance_of(server); instance.has_task)
+      arriving.push_back(instance.id);
+  }
+  return arriving;
+}
+
+Result<> start_move(Api& api, const std::string& instance) {
+  PF_TRY(api.prepare_for_a_move());
+  PF_TRY(api.post(path_of(instance) + "/action",
+                  {{"os-migrateLive", {{"host", nullptr}, {"block_migration", "auto"}}}}));
+  return {};
+}
+
+// The instance loses its task before its hosts have cleaned up.
+Result<std::optional<NovaEnding>> find_ending(Api& api, const std::string& instance,
+                                              const std::string& from) {
+  const Json server = PF_TRY(get_server(api, instance));
+  if (server.is_null()) return NovaEnding{kDeleted};
+  const NovaInstance state = instance_of(server);
+  const bool has_left = text_in(server, kHost) != from;
+  if (state.status == "ERROR")
+    return NovaEnding{has_left ? kMoved : kFailed, words_in(member(server, "fault"), "message"),
+                      true};
+  if (!has_left && state.has_task) return std::nullopt;
+
+  std::string path =
+      "/os-migrations?migration_type=live-migration&limit=1&instance_uuid=" + escaped(instance) +
+      "&source_compute=" + escaped(from);
+  const Json latest = PF_TRY(get_part(api, path, "migrations"));
+  const Json migration = latest.empty() ? Json() : latest.front();
+  NovaEnding ending{.is_cleaning_up = !migration.is_null() && is_open(migration)};
+  if (has_left || ending.is_cleaning_up) {
+    ending.kind = has_left ? kMoved : kFailed;
+    ending.reason = has_left ? "" : "Nova has left its migration open";
+    return ending;
+  }
+  ending.kind = text_in(migration, "dest_compute").empty() ? kNotBegun : kFailed;
+  ending.reason = why_it_stayed(api, instance);
+  return ending;
+}
+
+Result<> force_complete(Api& api, const std::string& instance,
+                        const std::function<bool(const std::string&)>& is_caller) {
+  const std::string path = path_of(instance) + "/migrations";
+  for (const Json& migration : PF_TRY(get_part(api, path, "migrations"))) {
+    const Json& id = member(migration, "id");
+    if (text_in(migration, "status") != "running" || !id.is_number() ||
+        !is_caller(text_in(migration, "source_compute")))
+      continue;
+    PF_TRY(api.post(fmt::format("{}/{}/action", path, id.dump()), {{"force_complete", nullptr}}));
+    return {};
+  }
+  return fail(Error::Kind::kRefused,
+              "Nova has no running migration of that instance from a name in this host's "
+              "certificate");
+}
+
+}  // namespace pageferry::fleet::nova

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "fleet/nova.h"
+#include "fleet/planner/nova/api.h"
+
+// Everything that we ask of Nova. journal/decisions/novas-api.md lists what these assume of it.
+// Hosts go by Nova's names for them, and instances by their UUIDs. Texts come back printable.
+namespace pageferry::fleet::nova {
+
+Result<NovaServices> list_services(Api& api);
+Result<NovaService> find_service(Api& api, const std::string& host);
+Result<> set_disabled(Api& api, const NovaService& service, bool disabled);
+
+Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& host);
+// The instances that Nova is moving to that host.
+Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host);
+
+// Nova may have begun the move even if this fails.
+Result<> start_move(Api& api, const std::string& instance);
+// Returns nothing while Nova still has the instance on the host `from`, and has a task for it.
+Result<std::optional<NovaEnding>> find_ending(Api& api, const std::string& instance,
+                                              const std::string& from);
+// Has Nova order the postcopy of the instance's running move, if its source passes `is_caller`.
+Result<> force_complete(Api& api, const std::string& instance,
+                        const std::function<bool(const std::string&)>& is_caller);
+
+}  // namespace pageferry::fleet::nova

@@ -1,0 +1,98 @@
+#include "fleet/planner/nova/courier.h"
+
+#include <atomic>
+
+#include "daemon/log.h"
+#include "fleet/planner/nova/calls.h"
+
+namespace pageferry::fleet::nova {
+namespace {
+
+constexpr Duration kBetweenLooks = 100ms;
+constexpr size_t kMostCallsAtOnce = 4;
+
+}  // namespace
+
+Courier::Courier(Api& api, Leader& leader)
+    : api_(api), leader_(leader), thread_(std::bind_front(&Courier::run, this)) {}
+
+void Courier::run(const std::stop_token& stop) {
+  std::optional<NovaAnswers> answers;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kBetweenLooks)) {
+    std::optional<NovaErrands> errands;
+    // Answers wait while the lease is in doubt. A later term ignores them.
+    std::ignore = leader_.look([&](Cell& cell) {
+      if (answers) cell.handle_nova_answers(*std::exchange(answers, std::nullopt));
+      errands = cell.take_nova_errands();
+      return Result<>();
+    });
+    if (errands) answers = carry(*errands, stop);
+  }
+}
+
+NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& stop) {
+  const std::vector hosts(errands.hosts.begin(), errands.hosts.end());
+  Synchronized<NovaAnswers> gathered;
+  std::atomic<size_t> next = 0;
+  auto work = [&] {
+    for (size_t i = next++; i < hosts.size() && !stop.stop_requested(); i = next++) {
+      Endings endings;
+      Result<NovaHost> host = carry(hosts[i].second, endings);
+      gathered.with([&](NovaAnswers& answers) {
+        answers.hosts[hosts[i].first] = std::move(host);
+        answers.endings.merge(endings);
+      });
+    }
+  };
+  std::vector<std::jthread> workers;
+  while (workers.size() < std::min(hosts.size(), kMostCallsAtOnce)) workers.emplace_back(work);
+  workers.clear();
+
+  NovaAnswers answers = gathered.load();
+  answers.term = errands.term;
+  if (errands.lists_services && !stop.stop_requested()) answers.services = list_services(api_);
+  return answers;
+}
+
+Result<NovaHost> Courier::carry(const NovaErrand& errand, Endings& endings) {
+  Result<NovaService> service = tend_service(errand);
+  for (const std::string& instance : errand.move) {
+    Result<> asked = service ? ask_for_move(instance) : std::unexpected(service.error());
+    if (!asked) endings[instance] = {NovaEnding::Kind::kNotBegun, asked.error().message};
+  }
+  NovaHost host{.service = PF_TRY(std::move(service))};
+  for (const std::string& instance : errand.follow) {
+    if (auto ending = PF_TRY(find_ending(api_, instance, errand.host))) endings[instance] = *ending;
+  }
+  // In this order, an instance that arrives meanwhile is in at least one of the two lists.
+  host.arriving = PF_TRY(list_arriving(api_, errand.host));
+  host.instances = PF_TRY(list_instances(api_, errand.host));
+  return host;
+}
+
+Result<NovaService> Courier::tend_service(const NovaErrand& errand) {
+  const NovaService service = PF_TRY(find_service(api_, errand.host));
+  bool disables = errand.disabled == true && !service.stays_disabled();
+  bool enables = errand.disabled == false && service.status == NovaService::Status::kDisabledByUs;
+  if (!disables && !enables) return service;
+  PF_TRY(check_in_office());
+  PF_TRY(set_disabled(api_, service, disables));
+  log::info(disables ? "disabled in Nova" : "enabled in Nova", {{"host", errand.host}});
+  // The change moves the service's time too, which must not pass for a heartbeat.
+  return find_service(api_, errand.host);
+}
+
+Result<> Courier::ask_for_move(const std::string& instance) {
+  PF_TRY(check_in_office());
+  PF_TRY(start_move(api_, instance));
+  log::info("asked Nova for a move", {{"instance", instance}});
+  return {};
+}
+
+// Nova cannot tell a deposed planner from the active one. The latter puts a service right again,
+// and a move is Nova's own whoever has asked for it.
+Result<> Courier::check_in_office() {
+  return leader_.look([](Cell& /*cell*/) { return Result<>(); });
+}
+
+}  // namespace pageferry::fleet::nova

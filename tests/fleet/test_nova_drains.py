@@ -1,0 +1,182 @@
+"""Nova places and we fence: real planners and agents, with stand-ins for Nova and its domains."""
+
+import subprocess
+
+import pytest
+from rig import wait_until
+from support.fleet.fake_nova import DOMAIN, HOST, SECRET, FakeNova, recorded
+from support.fleets import (
+    CELL,
+    ROLLOUT,
+    await_grant,
+    fail_over,
+    fake_domain,
+    patch,
+    refusal,
+    start_fleet,
+    status,
+)
+
+pytestmark = pytest.mark.heavy
+
+
+class Cloud:
+    """Hosts a and b, and one instance on a. Their own way to move a domain only leaves a trace."""
+
+    def __init__(self, rig, nova):
+        self.rig, self.nova, self.trace = rig, nova, rig.directory / "behind-its-back"
+        own_way = {"libvirt.migrate_command": ["touch", str(self.trace)]}
+        configs = {name: {"libvirt.run_dir": self.run_dir(name)} | own_way for name in "ab"}
+        for name in "ab":
+            nova.add_host(name)
+        # It takes up the first page of Nova's list.
+        nova.add_server("stopped", "a", status="SHUTOFF", **{"OS-EXT-STS:power_state": 4})
+        self.instance = nova.add_server("instance-1", "a")
+        self.plane, self.a, self.b = start_fleet(rig, {"a": [], "b": []}, **configs)
+        fake_domain(rig, self.run_dir("a"), "instance-1")
+        for planner in self.plane.planners[CELL]:
+            with planner.config_file.open("a") as file:
+                print(f'\nnova.credential = "{nova.credential(rig.directory)}"', file=file)
+        fail_over(self.plane)
+        self.plane.await_hosts(2)
+        wait_until(lambda: self.plane.hosts()["a"]["vms"], "the domain", every=0.2)
+
+    def run_dir(self, host):
+        return self.rig.directory / f"libvirt-of-{host}"
+
+    def await_move(self):
+        wait_until(self.nova.moving, "Nova to be asked", every=0.1)
+
+    def move_domain(self, to):
+        server = self.nova.servers[self.instance]
+        assert self.nova.services[server[HOST]]["status"] == "disabled"
+        fake_domain(self.rig, self.run_dir(to), server[DOMAIN])
+        (self.run_dir(server[HOST]) / f"{server[DOMAIN]}.xml").unlink()
+
+    def await_service(self, host, state):
+        wait_until(lambda: self.nova.services[host]["status"] == state, state, every=0.1)
+
+    def await_drain_saying(self, words):
+        def says():
+            return words in self.plane.cli("drain", "a", "--detach").stdout
+
+        wait_until(says, f"the drain to say {words}", every=0.3)
+
+
+@pytest.fixture
+def cloud(rig):
+    with FakeNova() as nova:
+        yield (cloud := Cloud(rig, nova))
+        assert not cloud.trace.exists()
+        for planner in cloud.plane.planners[CELL]:
+            assert not any(it in planner.log.read_text() for it in (SECRET[-4:], nova.token))
+
+
+def test_a_drain_has_nova_empty_the_host_and_waits_until_nova_has_finished(cloud):
+    nova, plane = cloud.nova, cloud.plane
+    assert "Nova's choice" in plane.cli("drain", "a", "--dry-run").stdout
+    assert not nova.changes
+
+    nova.spoilt = {"PUT": (403, {"forbidden": {"message": "Policy does not allow it"}})}
+    cloud.await_drain_saying("403 Policy does not allow it")
+    assert not nova.changes
+    nova.rules, nova.token, nova.spoilt = [{"service": "compute"}], "the-first-has-expired", {}
+    cloud.await_drain_saying("has access rules")
+    assert not nova.moving()
+    nova.rules, nova.token = None, "so-has-the-second"
+    cloud.await_move()
+    nova.end_move(cloud.instance)
+    cloud.await_drain_saying("No valid host was found.")
+
+    cloud.await_move()
+    assert "still has VMs" in refusal(cloud.a)
+    cloud.move_domain(to="b")
+    # A proxy's 404 does not mean that the instance has been deleted.
+    nova.spoilt = {f"GET .*{cloud.instance}$": (404, b"<html>")}
+    cloud.await_drain_saying("404")
+    nova.spoilt = {}
+    fail_over(plane)
+    cloud.await_drain_saying("draining (Nova has yet to finish the move of instance-1)")
+    assert "Nova" in refusal(cloud.a)
+    nova.end_move(cloud.instance, at="b")
+    assert plane.cli("drain", "a").returncode == 0
+    patch(cloud.a)
+    assert nova.services["a"]["status"] == "disabled"
+    plane.ask("uncordon", "a")
+    cloud.await_service("a", "enabled")
+
+
+def test_a_rollout_gives_each_host_back_to_nova(cloud):
+    cloud.plane.ask(*ROLLOUT, "--detach")
+    await_grant(cloud.b)
+    assert cloud.nova.services["b"]["status"] == "disabled"
+    patch(cloud.b)
+    cloud.await_move()
+    assert cloud.nova.services["b"]["status"] == "enabled"
+    cloud.move_domain(to="b")
+    cloud.nova.end_move(cloud.instance, at="b")
+    patch(cloud.a)
+    cloud.await_service("a", "enabled")
+    wait_until(
+        lambda: status(cloud.plane)["rollout"]["state"] == "STATE_DONE", "the end", every=0.2
+    )
+    assert int(status(cloud.plane)["rollout"]["moves_completed"]) == 1
+
+
+def test_a_host_that_an_operator_has_disabled_in_nova_stays_so(cloud):
+    nova, plane = cloud.nova, cloud.plane
+    nova.services["a"] |= dict(status="disabled", disabled_reason="bad DIMM")
+    nova.services["b"] |= dict(
+        status="disabled", disabled_reason="AUTO: Connection to libvirt lost"
+    )
+    for name in "ab":
+        plane.ask("cordon", name)
+    wait_until(lambda: "pageferry" in nova.services["b"]["disabled_reason"], "a cordon", every=0.1)
+    for name in "ab":
+        plane.ask("uncordon", name)
+    cloud.await_service("b", "enabled")
+    assert nova.services["a"]["disabled_reason"] == "bad DIMM" and not nova.moving()
+
+
+def test_a_planner_does_not_start_with_a_credential_that_it_cannot_use(cloud):
+    file = cloud.nova.credential(cloud.rig.directory, secret="")
+    command = [cloud.rig.programs / "pageferry-planner", "--check-config", "--config"]
+    command.append(cloud.plane.planners[CELL][0].config_file)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 2 and f"{file} must be JSON" in done.stdout + done.stderr
+
+
+def test_any_planner_has_nova_force_complete_only_the_callers_own_moves(cloud):
+    nova = cloud.nova
+
+    def order(machine, instance=cloud.instance):
+        command = [cloud.rig.programs / "ask-planner", "--config", machine.host.config_file]
+        command += ["nova/force-complete", instance]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def refusal_of(*arguments):
+        done = order(*arguments)
+        assert done.returncode == 1 and not nova.changes
+        return done.stderr
+
+    cloud.plane.etcd[0].kill()
+    cloud.plane.planners[CELL][0].kill()
+    assert "no running migration" in refusal_of(cloud.a)
+    nova.start_move(cloud.instance)
+    assert "from a name in this host's certificate" in refusal_of(cloud.b)
+    assert "could not be found" in refusal_of(cloud.a, cloud.instance[::-1])
+    for spoilt, words in [
+        ({"GET": (502, b"<html>")}, "502 Bad Gateway"),
+        ({"GET": (200, b"<html>")}, "not JSON"),
+        ({"GET": (200, {})}, "has no migrations"),
+        ({"action": (409, recorded("late force-complete"))}, "invalid state for 'force_complete'"),
+        ({"GET": (401, {}), "tokens": (201, [1])}, "Set region or interface"),
+        ({".": (401, recorded("expired token"))}, "Keystone answered 401"),
+    ]:
+        nova.spoilt = spoilt
+        assert words in refusal_of(cloud.a)
+
+    nova.spoilt, nova.token = {}, "the-first-has-expired"
+    assert order(cloud.a).returncode == 0
+    action = f"/v2.1/servers/{cloud.instance}/migrations/7/action"
+    assert nova.changes == [(action, {"force_complete": None})]
