@@ -1,22 +1,24 @@
 """Metrics, as a real Prometheus sees them, and the alerts that rest on them."""
 
-import json
 import re
 import socket
 import subprocess
-import urllib.parse
-import urllib.request
 
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from rig import wait_until
-from rig.process import Process
 from support import ENDLESS, REWRITER, ROOT, move, spec
-from support.reporting.metrics import AGENT_PORT, PLANNER_PORT, get, scrape, scraped_host
+from support.reporting.metrics import (
+    AGENT_PORT,
+    ALERTS,
+    PLANNER_PORT,
+    Prometheus,
+    get,
+    scrape,
+    scraped_host,
+)
 from support.staging import SMALL_STORM, Staged
-
-ALERTS = ROOT / "packaging/prometheus/alerts.yml"
 
 
 @pytest.fixture
@@ -27,37 +29,6 @@ def a(rig):
 @pytest.fixture
 def b(rig):
     return scraped_host(rig, "b")
-
-
-class Prometheus:
-    def __init__(self, rig, hosts):
-        targets = [
-            dict(targets=[f"{host.endpoint.address}:{AGENT_PORT}"], labels=dict(instance=host.name))
-            for host in hosts
-        ]
-        config = {
-            "global": dict(scrape_interval="1s", evaluation_interval="1s"),
-            "rule_files": [str(ALERTS)],
-            "scrape_configs": [dict(job_name="pageferry-agent", static_configs=targets)],
-        }
-        file = rig.directory / "prometheus.yml"
-        file.write_text(json.dumps(config))
-        self._address = f"{hosts[0].endpoint.address}:9190"
-        command = ["prometheus", f"--config.file={file}", f"--web.listen-address={self._address}"]
-        command += [f"--storage.tsdb.path={rig.directory / 'prometheus'}"]
-        rig.adopt(Process(command, rig.directory / "prometheus.log"))
-
-    def wait_for(self, query):
-        """Returns the labels of the query's results, once it has any."""
-        url = f"http://{self._address}/api/v1/query?{urllib.parse.urlencode(dict(query=query))}"
-
-        def ask():
-            try:
-                return [found["metric"] for found in json.loads(get(url))["data"]["result"]]
-            except OSError:
-                return None
-
-        return wait_until(ask, query, every=0.2)
 
 
 def test_the_alerts_pass_their_tests_and_each_has_one_and_a_runbook_entry():
