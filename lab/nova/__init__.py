@@ -1,0 +1,1 @@
+"""A real OpenStack with two compute hosts, which follow docs/openstack.md."""

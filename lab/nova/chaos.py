@@ -1,0 +1,168 @@
+"""Has a real Nova move a loaded instance back and forth under faults. It must never run twice, be
+lost or read a wrong byte, and Nova's record must end up where it runs."""
+
+import collections
+import itertools
+import random
+import re
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from libvirt.domain import LoadedDomain
+from qemu.client import Client
+from rig import RigError, wait_until
+
+from .cloud import DOMAIN, HOST, SLOW_S, Cloud
+from .faults import TIMED, UNTIL_PRECOPY, WHOLE, Fault, Move
+from .hosts import Host
+
+MOMENTS = ("start", "precopy", "switchover")
+# If libvirt has been done for this long and Nova is not, it waits for an operator.
+_STUCK_S = 75
+
+
+class Watch:
+    """Follows one move in libvirt and in Nova."""
+
+    def __init__(self, move: Move, native: bool) -> None:
+        self._move, self._needs_order = move, native
+        self._name = move.site.server(move.guest)[DOMAIN]
+        self._has_run_there, self._quiet_since = False, time.monotonic()
+        self._copying_since = float("inf")
+        self.moments = {"start"}
+        self.states: dict[Host, str] = {}
+
+    def look(self) -> bool:
+        """Returns whether all has come to rest."""
+        site, guest, source, destination = self._move
+        states = {host: self._virsh(host, "domstate --reason") for host in (destination, source)}
+        self._has_run_there |= states[destination].startswith("running")
+        if not destination.is_on:
+            self._has_run_there = False
+        if self._has_run_there and states[source].startswith("running"):
+            raise RigError("the instance runs at its source after it has run at its destination")
+        self.states = {at: it for at, it in states.items() if it.startswith(("running", "paused"))}
+        if self._has_run_there or states[source].startswith("paused"):
+            self.moments.add("switchover")
+        elif "precopy" not in self.moments and "Memory" in self._virsh(source, "domjobinfo"):
+            self.moments.add("precopy")
+            self._copying_since = time.monotonic()
+        # In the agent's place.
+        if self._needs_order and time.monotonic() > self._copying_since + 4:
+            self._copying_since = time.monotonic()
+            site.force_complete(guest)
+        if len(self.states) == 2:
+            self._quiet_since = time.monotonic()
+            return False
+        return site.is_at_rest(guest) or time.monotonic() > self._quiet_since + _STUCK_S
+
+    def _virsh(self, host: Host, words: str) -> str:
+        if not host.is_on:
+            return ""
+        return str(host.attempt(f"virsh {words} {self._name}").stdout.strip())
+
+
+class Chaos:
+    def __init__(self, site: Cloud, native: bool) -> None:
+        self._site, self._native = site, native
+        self._guest = LoadedDomain(site, load_mib=48, memory="small")  # Its flavour has huge pages.
+        self.tally: collections.Counter[str] = collections.Counter()
+        self._boot()
+
+    def _boot(self) -> None:
+        self._site.boot(self._guest, self._site.computes[0])
+        self._client = Client(self._site).__enter__()
+
+    def attempt(self, fault: Fault, moment: str) -> str:
+        """Returns what came of it."""
+        site, guest = self._site, self._guest
+        site.await_hosts()
+        source = site.host_of(guest)
+        move = Move(site, guest, source, site.computes[site.computes.index(source) - 1])
+        watch = Watch(move, self._native)
+        if fault.reboots:
+            self._client.stop()
+        with fault.around(move) as strike, ThreadPoolExecutor(1) as thread:
+            site.start_move(guest, move.destination)
+            wait_until(lambda: watch.look() or moment in watch.moments, moment, SLOW_S, every=0.05)
+            struck = thread.submit(strike)
+            wait_until(lambda: all([struck.done(), watch.look()]), "the end", SLOW_S, every=0.5)
+            struck.result()
+        return self._judge(move, fault, watch.states)
+
+    def _judge(self, move: Move, fault: Fault, states: dict[Host, str]) -> str:
+        if not states:
+            raise RigError("the instance is lost")
+        ((owner, state),) = states.items()
+        verdict = "stayed" if owner is move.source else "moved"
+        if not state.startswith("running"):
+            raise RigError(f"the instance has {verdict}, and is left {state}")
+        if fault.is_harmless and owner is move.source:
+            raise RigError("the move has failed, though nothing stood in its way")
+        self.tally[verdict] += 1
+        server = self._site.server(self._guest)
+        if (server["status"], server[HOST]) == ("ACTIVE", owner.name):
+            self._check_guest(fault.reboots)
+            return verdict
+        side = "source" if server[HOST] == move.source.name else "destination"
+        verdict += f", but Nova has it in {server['status']} at the {side}"
+        if not fault.confuses_nova:
+            raise RigError(f"it has {verdict}: {server.get('fault', {}).get('message')}")
+        # Neutron may have unplugged it, for Nova's mistake.
+        owner.run("cd /sys/class/net; ip link set tap* master brq* up")
+        self._check_guest(fault.reboots)
+        self.tally["times Nova lost track"] += 1
+        self.start_afresh()
+        return verdict
+
+    def _check_guest(self, has_rebooted: bool) -> None:
+        if has_rebooted:
+            wait_until(self._guest.is_up, "the reboot", SLOW_S, every=0.5)
+            self.tally["acknowledged writes checked"] += self._client.writes
+            self._client.start_over()
+        self._client.await_writes()
+        self._client.check_first(self._client.writes)
+        self._guest.audit()
+
+    def start_afresh(self) -> None:
+        self._client.drop()
+        self.tally["acknowledged writes checked"] += self._client.writes
+        self._site.await_hosts()
+        self._site.delete(self._guest)
+        self._boot()
+
+    def finish(self) -> None:
+        self._client.stop()
+        self.tally["acknowledged writes checked"] += self._client.writes
+
+
+def draw(seed: int, only: str, native: bool) -> Iterator[tuple[Fault, str]]:
+    """Yields each fault at each moment, in the seed's order, over and over."""
+    pairs = [*itertools.product(WHOLE, ["start"]), *itertools.product(TIMED, MOMENTS)]
+    pairs.append((UNTIL_PRECOPY, "precopy"))
+    pairs = [it for it in pairs if re.search(only, f"{it[0].name} at {it[1]}")]
+    pairs = [it for it in pairs if not (native and re.search("agent|planner", it[0].name))]
+    if not pairs:
+        raise RigError(f"no fault matches {only}")
+    generator = random.Random(seed)
+    while True:
+        yield from generator.sample(pairs, len(pairs))
+
+
+def shuttle(site: Cloud, tries: list[tuple[Fault, str]], native: bool) -> None:
+    chaos = Chaos(site, native)
+    for number, (fault, moment) in enumerate(tries, 1):
+        print(f"{number:3}  {fault.name} at {moment}: ", end="", flush=True)
+        began = time.monotonic()
+        try:
+            print(f"{chaos.attempt(fault, moment)} ({time.monotonic() - began:.0f} s)", flush=True)
+        except (RigError, OSError) as error:
+            print(f"FAILED: {error}", flush=True)
+            chaos.tally["FAILED"] += 1
+            chaos.start_afresh()
+    chaos.finish()
+    print("", *(f"{count:9,}  {what}" for what, count in chaos.tally.most_common()), sep="\n")
+    if chaos.tally["FAILED"]:
+        raise RigError(f"{chaos.tally['FAILED']} of the moves have failed their checks")
+    print("OK: it never ran twice, was never lost, and read no wrong byte.")
