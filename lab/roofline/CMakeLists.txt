@@ -1,2 +1,2 @@
 add_executable(pageferry-roofline loopback.cc main.cc processor.cc)
-target_link_libraries(pageferry-roofline PRIVATE pf_link ${IPSEC_MB})
+target_link_libraries(pageferry-roofline PRIVATE pf_link pf_net)

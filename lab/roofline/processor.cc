@@ -1,6 +1,5 @@
 #include "roofline/processor.h"
 
-#include <intel-ipsec-mb.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <limits>
 #include <memory>
 
+#include "net/gcm.h"
 #include "roofline/cpu_time.h"
 
 namespace pageferry::roofline {
@@ -53,33 +53,35 @@ Result<ProcessorLimits> measure_processor() {
   using Bytes = std::unique_ptr<uint8_t, decltype(&std::free)>;
   Bytes memory(static_cast<uint8_t*>(std::aligned_alloc(2 * kMiB, kColdBytes + 2 * kMiB)),
                std::free);
-  std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> gcm(alloc_mb_mgr(0), free_mb_mgr);
-  if (!memory || !gcm) return fail("allocate 1 GiB");
+  if (!memory) return fail("allocate 1 GiB");
+  if (Gcm::usable().empty()) return fail("this processor has no AES instructions");
   ::madvise(memory.get(), kColdBytes + 2 * kMiB, MADV_HUGEPAGE);
   std::memset(memory.get(), 1, kColdBytes + 2 * kMiB);
   uint8_t *cold = memory.get(), *in = cold + kColdBytes, *out = in + kRecordBytes;
 
-  IMB_ARCH code{};
-  init_mb_mgr_auto(gcm.get(), &code);
+  const Gcm& gcm = Gcm::usable().front();
   std::array<uint8_t, 16> secret{}, nonce{}, tag{};
   std::array<uint8_t, 5> header{};
   alignas(64) gcm_key_data key{};
   gcm_context_data message{};
-  IMB_AES128_GCM_PRE(gcm, secret.data(), &key);
-  auto cost_of_cipher = [&](aes_gcm_enc_dec_t cipher) {
-    return cost_of([&](size_t) {
-      cipher(&key, &message, out, in, kRecordBytes, nonce.data(), header.data(), header.size(),
+  gcm.expand_key(secret.data(), &key);
+  auto seal = [&](size_t) {
+    gcm.begin(&key, &message, nonce.data(), header.data(), header.size());
+    gcm.seal_part(&key, &message, out, in, kRecordBytes);
+    gcm.finish_sealing(&key, &message, tag.data(), tag.size());
+  };
+  auto open = [&](size_t) {
+    gcm.open(&key, &message, out, in, kRecordBytes, nonce.data(), header.data(), header.size(),
              tag.data(), tag.size());
-    });
   };
 
   return ProcessorLimits{
       .hertz = measure_hertz(),
-      .uses_vaes = code == IMB_ARCH_AVX512 && (gcm->features & IMB_FEATURE_VAES) != 0,
+      .uses_vaes = gcm.uses_vaes,
       .copy_from_cold = cost_of([&](size_t at) { std::memcpy(out, cold + at, kRecordBytes); }),
       .copy_to_cold = cost_of([&](size_t at) { std::memcpy(cold + at, in, kRecordBytes); }),
-      .seal = cost_of_cipher(gcm->gcm128_enc),
-      .open = cost_of_cipher(gcm->gcm128_dec)};
+      .seal = cost_of(seal),
+      .open = cost_of(open)};
 }
 
 }  // namespace pageferry::roofline

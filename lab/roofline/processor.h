@@ -7,7 +7,7 @@ namespace pageferry::roofline {
 // What one core can do. Costs are seconds of CPU time for each byte. Cold memory is in no cache.
 struct ProcessorLimits {
   double hertz = 0;
-  bool uses_vaes = false;  // The cipher's library needs AVX-512 for that too.
+  bool uses_vaes = false;  // The cipher does.
   double copy_from_cold = 0;
   double copy_to_cold = 0;
   double seal = 0;  // AES-128-GCM, in TLS's records of 16 KiB that are in the cache.
