@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "agent/host/resources/heap.h"
 #include "daemon/log.h"
 
 namespace pageferry {
@@ -34,6 +35,7 @@ void Roster::run(std::shared_ptr<Migration> migration) {
     migration->drop_fingerprints();
     migration.reset();  // The VM's memory is not kept for the debrief.
     debriefs_.hold(*appointment, own);
+    if (under_way().empty()) trim_heap();
   });
 }
 
