@@ -23,7 +23,9 @@ class ByteQueue {
 
   // Returns room for `count` bytes at the back. commit() appends the first bytes of that room.
   std::span<std::byte> reserve(size_t count);
-  void commit(size_t count) { end_ += count; }
+  void commit(size_t count);
+  // Has the pages for so many more bytes now.
+  void touch(size_t count);
 
   // Removes bytes from the front. take() copies out as many as fit, and returns their number.
   void drop(size_t count);
@@ -34,6 +36,7 @@ class ByteQueue {
 
   std::unique_ptr<std::byte[]> memory_;
   size_t capacity_ = 0;
+  size_t written_ = 0;  // No byte beyond this has been, so wiping it would only take memory.
   size_t begin_ = 0;
   size_t end_ = 0;
 };

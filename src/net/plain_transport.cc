@@ -28,7 +28,9 @@ class PlainTransport final : public Transport {
     return fail("the peer's greeting is not pageferry's: check the address and the port");
   }
 
-  Result<size_t> read(std::span<std::byte> into) override { return socket_.receive(into); }
+  Result<size_t> read(std::span<std::byte> into, Warmth /*warmth*/) override {
+    return socket_.receive(into);
+  }
 
   Result<> write(std::span<const std::byte> bytes) override {
     PF_TRY(socket_.send_gathered(bytes.first(bytes.size() - 1)));

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "net/acquaintance.h"
 #include "net/endpoint.h"
+#include "net/streaming_copy.h"
 #include "net/tcp_socket.h"
 #include "net/tls_context.h"
 #include "os/fd.h"
@@ -61,7 +62,14 @@ class Stream {
   // Fills `into` with as much as has arrived. With TLS, only authenticated bytes are put there.
   // Poll only after this has returned 0: until then, input may be waiting in the stream's own
   // buffers. The end of the connection is an error, reported after all that came before it.
-  Result<size_t> read(std::span<std::byte> into);
+  Result<size_t> read(std::span<std::byte> into, Warmth warmth = Warmth::kWarm);
+  // After a read() of 0: the peer is sure to send so many more bytes, and a poll need not report
+  // input until most have come. It holds until the next call.
+  void expect(size_t bytes);
+
+  // These touch the buffer that much data would pass through, so that the first takes no faults.
+  void warm_input();
+  void warm_output();
 
   // Takes all of `bytes`, and sends whenever enough has gathered. The last byte written never
   // leaves before flush(), so a frame can still be abandoned by destroying the stream. What the
