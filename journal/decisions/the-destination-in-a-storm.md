@@ -29,7 +29,19 @@ by chance every millisecond or two. So the queue never stood still, and each req
 | It does so after 2 ms with no page served | 8.1 to **18.9** | 8.6 to **31.9** |
 | **It does so after 2 ms with no urgent frame, or once a request is overdue** | 7.6 to 8.1 | 8.7 to 9.4 |
 
-With real agents, one run of the second rule had a slowest fault of 43 ms. The doubt lasts 50 ms. The lane that asks holds the timer, and wakes the bulk lane, which before had to be running already.
+The doubt lasts 50 ms. The lane that asks holds the timer, and wakes the bulk lane, which before had to be running already.
+
+## The source's part of a silent channel
+With real agents the slowest fault took 43 ms by the second rule, and **still 40 by the third**, where the simulator had 9. Its threads are never late. We suspected the budget for copies, but a log of each rescue showed
+that no copy was refused. A frame is overdue only after three times the hosts' lateness, and a storm raised that timeout to between 4 and 10 ms. The copy then went to another silent lane, and waited as long again.
+
+Lanes that are only late do not all stop together. So if two urgent lanes are a millisecond late, and none has brought an acknowledgement for as long, they take no more pages, and bulk stops resting.
+Once a later frame has arrived on a bulk lane, neither the path nor the whole host has stopped, and their pages are sent again at once (`Flights::is_urgent_silent`).
+
+| storm-silence, in turn; all four runs were void | the agent's slowest fault, ms | the guest's p99 | sent again after the cut, MB |
+| --- | --- | --- | --- |
+| by timeouts | 14.8, 19.2 | 13.5, 15.6 | 14.3, 13.4 |
+| by silence | 9.0, 12.0 | 8.5, 12.9 | 5.9, 8.3 |
 
 ## Four turns for a frame
 They are: to claim the blocks, to settle them, after placing, and to acknowledge. Patches are read aside, so they claim nothing until all of them are here, and one that is stuck halfway takes no block from an earlier copy.

@@ -33,6 +33,9 @@ class Flights {
   void overtake_bulk(const Footprint& page);
 
  private:
+  bool is_urgent_silent(Instant now) const;
+  void doubt_silent_lanes(Instant now);
+  void give_up_urgent_before(Sequence arrived, Instant now);
   void release(InFlight& flight);
 
   LaneLoads& lanes_;
@@ -41,6 +44,7 @@ class Flights {
   Crew& crew_;
   Wakeups& wakeups_;
   Resends resends_;
+  Instant urgent_heard_;  // When an urgent lane last brought an acknowledgement.
 };
 
 }  // namespace pageferry
