@@ -56,6 +56,7 @@ class Host {
   const Options options;
   const std::unique_ptr<Mutex> link_mutex;  // Covers the link and every Source.
   LinkScheduler link;
+  WriteGate& write_gate = link.gate();  // It needs no lock.
   HashPool hash_pool;
   EventRing events;
   std::atomic<uint16_t> migrations_traced = 0;  // Each takes its number in the ring from this.
