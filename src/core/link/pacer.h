@@ -16,6 +16,8 @@ inline constexpr Duration kPrecision = 25us;
 // A frame of bulk joins the queue this long before the link needs it, so that a late thread leaves
 // no gap. At 25 Gbit, that and a chunk just fit the bound.
 inline constexpr Duration kBulkLead = 70us;
+// Its lane has its turn this much earlier still, to wake and to seal. WriteGate keeps the bound.
+inline constexpr Duration kGatedLead = 60us;
 
 // A schedule of the link, which says when its queue will be empty. No socket can tell us that.
 //
