@@ -118,8 +118,12 @@ def test_so_does_all_new_data_that_a_dirty_log_tells_of(rig, a, b, relay):
         passes = a.status(precopy.id).passes
         a.wait(precopy.id, lambda now: now.passes > passes + 2 and not now.remaining_bytes)
 
+    def pieces():
+        batched = sum(len(frame.updates) // 32 for frame in relay.delivered(Patches) if frame.size)
+        return len(relay.delivered(Chunk)) + batched
+
     await_copy()
-    while len(relay.delivered(Chunk)) <= 500:
+    while pieces() <= 500:
         stall(a)
         precopy.leaving.verify(resume=True)
         time.sleep(0.1)  # The guest writes.
@@ -127,7 +131,9 @@ def test_so_does_all_new_data_that_a_dirty_log_tells_of(rig, a, b, relay):
         a.resume()
         await_copy()
     assert a.status(precopy.id).tracking == "log"
-    assert not any(frame.size or count_blocks(frame) for frame in relay.delivered(Patches))
+    # Small pieces share a frame, in which each block is a patch that has all of its slices.
+    whole = BLOCK + 84
+    assert all(frame.size == whole * count_blocks(frame) for frame in relay.delivered(Patches))
     precopy.leaving.verify(resume=True)
     precopy.assert_moves()
 
