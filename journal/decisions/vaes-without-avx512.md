@@ -9,6 +9,6 @@ The library exports the routines, but its header does not declare them. Their di
 
 | not chosen | why |
 | --- | --- |
-| Telling the library that there is GFNI | It would then choose routines for other ciphers that do use it, and its self-test runs those |
-| OpenSSL's cipher | Debian 13's 3.5 too uses VAES only with AVX-512 |
+| Telling the library that there is GFNI | It would then also choose routines that do use it, for other ciphers, and we do not control which of those it calls |
+| OpenSSL's cipher | Debian 13's 3.5 fell from 14.7 GB/s to 2.9 with AVX-512 masked, in one run on a crowded machine |
 | A cipher of our own | It is not our idea, and would be ours to audit |
