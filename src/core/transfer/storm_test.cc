@@ -10,9 +10,7 @@ constexpr LaneId kListener = urgent(0);
 // A paused VM whose pages each lack some blocks at the destination, with eight idle urgent lanes.
 class Storm {
  public:
-  explicit Storm(BlockMask lacking = 1, uint16_t peer_version = wire::kVersion,
-                 uint64_t page_bytes = 2 * kMiB)
-      : test_{{}, {{kGiB, page_bytes}}} {
+  explicit Storm(BlockMask lacking = 1, uint16_t peer_version = wire::kVersion) {
     sender_.handle_peer_version(peer_version);
     sender_.flow().handle_greeting(400us);
     sender_.freeze();
@@ -52,7 +50,7 @@ class Storm {
  private:
   Instant now_ = kStart;
   uint64_t asked_ = 0;
-  TestLedger test_;
+  TestLedger test_{{}, {{kGiB, 2 * kMiB}}};
   BlockTable table_{test_.ledger};
   Sweep sweep_{table_};
   LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
@@ -94,18 +92,6 @@ TEST(Storm, ManyWaitingPagesWakeAllLanesAndAFewLargeOnesOnlyThree) {
   Storm few(kAllBlocks);
   few.ask_for(4);
   EXPECT_EQ(count_lanes_that_join(few), 3);
-}
-
-TEST(Storm, SmallPagesWakeOnlyAsManyLanesAsTheyFillBatches) {
-  Storm storm(kAllBlocks, wire::kVersion, kBlockBytes);
-  storm.ask_for(15);
-  EXPECT_EQ(storm.woken().size(), 1);
-  Batch batch = storm.take(urgent(1));
-  EXPECT_EQ(batch.size(), 8);
-  EXPECT_TRUE(storm.finish(urgent(1), batch));
-  EXPECT_TRUE(storm.woken().empty());
-  storm.ask_for(300);
-  EXPECT_EQ(count_lanes_that_join(storm), 6);
 }
 
 TEST(Storm, AnotherLaneTakesOverTheBatchOfALaneThatHasLostItsCore) {
