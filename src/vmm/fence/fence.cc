@@ -261,6 +261,7 @@ bool Fence::has_missed_last_run(const Move& departure) {
 // It is written even if it is there, so that storage whose writes hang finds the VM running.
 Result<> Fence::begin_pause() {
   ScopedLock lock(mutex_);
+  end_wait_for_start();
   is_source_ = true;
   const bool runs = state_ != State::kStopped;
   Result<> noted = at_each_place([&](Place& place) -> Result<> {
@@ -397,6 +398,7 @@ Result<> Fence::take() {
 
 Result<> Fence::try_to_take() {
   ScopedLock lock(mutex_);
+  end_wait_for_start();
   is_pausing_ = false;
   Result<> taken = take_all();
   if (Result<> wanted = check_not_given_up(); !wanted) taken = wanted;
@@ -412,7 +414,7 @@ Result<> Fence::check_not_given_up() {
 
 void Fence::let_go() {
   ScopedLock lock(mutex_);
-  if (state_ == State::kTaken) state_ = State::kStopped;
+  if (state_ == State::kTaken && !awaits_start_) state_ = State::kStopped;
   unlock_unheld();
 }
 
@@ -444,13 +446,32 @@ Result<> Fence::start() {
   return started;
 }
 
-void Fence::handle_start() {
+void Fence::handle_start() { note_run_until_done(/*awaits_start=*/false); }
+
+void Fence::handle_start_ahead() { note_run_until_done(/*awaits_start=*/true); }
+
+void Fence::note_run_until_done(bool awaits_start) {
   for (;; std::this_thread::sleep_for(kBetweenTries)) {
     ScopedLock lock(mutex_);
     const bool is_over = !check_not_given_up() || note_run();
+    if (awaits_start && state_ == State::kRunning) {
+      state_ = State::kTaken;
+      awaits_start_ = true;
+    }
     unlock_unheld();
     if (is_over) return;
   }
+}
+
+void Fence::stop_awaiting_start() {
+  ScopedLock lock(mutex_);
+  end_wait_for_start();
+}
+
+void Fence::end_wait_for_start() {
+  if (!std::exchange(awaits_start_, false)) return;
+  state_ = State::kStopped;
+  unlock_unheld();
 }
 
 void Fence::handle_ending() {
@@ -626,13 +647,13 @@ bool Fence::holds_lock_on(Kind kind) {
 // A destination is asked to resume until it does, but a source only a few times. So that waits.
 Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step, Access access) {
   auto pass = [&, is_source = is_source_](Place& place) {
-    Result<> passed =
-        judge(place, place.file->kind() == Kind::kBackingImage ? look_below(place) : step(place));
+    const bool is_below = place.file->kind() == Kind::kBackingImage && access != Access::kFlushes;
+    Result<> passed = judge(place, is_below ? look_below(place) : step(place));
     if (!passed && passed.error().kind == kFailed && is_source) passed.error().kind = kPending;
     return passed;
   };
   std::span<Place> rest = places_;
-  for (bool has_image = access == Access::kLooks; !has_image && !rest.empty();) {
+  for (bool has_image = access != Access::kWrites; !has_image && !rest.empty();) {
     Place& place = rest.front();
     PF_TRY(pass(place));
     has_image = place.file->kind() == Kind::kImage && place.file->is_open();
@@ -668,10 +689,19 @@ Result<> Fence::take_all() {
 
 Result<> Fence::note_run() {
   if (state_ != State::kTaken) return {};
-  PF_TRY(at_each_place([this](Place& place) { return note_run_at(place); }));
+  // Once all marks are written, a file system can make them last by one commit.
+  PF_TRY(at_each_place([this](Place& place) { return note_run_at(place, Flush::kLater); }));
+  auto flush = [](Place& place) {
+    Result<> flushed = place.owes_run ? Result<>() : flush_at(place);
+    if (!flushed) note_if_run_is_owed(place, /*is_noted=*/false);
+    return flushed;
+  };
+  if (std::ranges::any_of(places_, &Place::owes_flush))
+    PF_TRY(at_each_place(flush, Access::kFlushes));
   PF_TRY(check_can_outdate_save());
   for (Place& place : places_) place.save_to_outdate = 0;
   state_ = State::kRunning;
+  awaits_start_ = false;
   has_copy_ = true;
   is_booting_ = false;
   is_leaving_ = false;

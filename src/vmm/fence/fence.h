@@ -118,7 +118,11 @@ class Fence {
   Result<> start();
   // That second half, which does nothing unless the VM has been taken. It waits until it may.
   void handle_start();
-  // The same for a VM that runs already, whoever holds the lock.
+  // The same for a guest that a manager may start at once, or never. The VM stays taken, whatever
+  // let_go() says, so that such a start need not take it again. The second method ends that wait.
+  void handle_start_ahead();
+  void stop_awaiting_start();
+  // handle_start() for a VM that runs already, whoever holds the lock.
   void handle_boot();
   // After begin_pause(), the VM stays taken until it is saved.
   void handle_stop();
@@ -173,7 +177,7 @@ class Fence {
   // Takes the step at all places, and fails as the first that stands in the way does. One that may
   // lock or write goes from place to place until it has an image's lock, which decides between two
   // VMMs, and only then takes the others side by side. A step may change nothing but its place.
-  enum class Access : bool { kLooks, kWrites };
+  enum class Access : uint8_t { kLooks, kWrites, kFlushes };
   Result<> at_each_place(const std::function<Result<>(Place&)>& step,
                          Access access = Access::kWrites) PF_REQUIRES(mutex_);
   Result<> judge(Place& place, const Result<>& step) const;
@@ -186,7 +190,10 @@ class Fence {
   Result<> look_below(Place& place) const;
   Result<> take_at(Place& place) const;
   Result<> note_pause_at(Place& place) const;
-  Result<> note_run_at(Place& place) const;
+  enum class Flush : bool { kAtOnce, kLater };
+  Result<> note_run_at(Place& place, Flush flush = Flush::kAtOnce) const;
+  static Result<> flush_at(Place& place);
+  static void note_if_run_is_owed(Place& place, bool is_noted);
 
   Result<> lock(Place& place) const;
   void note_time_at(Place& place, Mark& mark, uint64_t digest) const;
@@ -212,6 +219,8 @@ class Fence {
   Result<> check_can_outdate_save() const PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
+  void note_run_until_done(bool awaits_start);
+  void end_wait_for_start() PF_REQUIRES(mutex_);
   Result<> note_run() PF_REQUIRES(mutex_);
   void name_copy_where_missing() PF_REQUIRES(mutex_);
   bool holds(const Place& place) const PF_REQUIRES(mutex_);
@@ -241,6 +250,7 @@ class Fence {
   bool came_unnamed_ PF_GUARDED_BY(mutex_) = false;  // No mark had the state that was loaded.
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
+  bool awaits_start_ PF_GUARDED_BY(mutex_) = false;
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

@@ -77,6 +77,27 @@ TEST_F(ManyImagesTest, ExactlyOneOfTwoCopiesThatStartAtOnceRuns) {
   }
 }
 
+TEST_F(ManyImagesTest, ARunThatIsMarkedAheadKeepsTheLockOnlyWhileAStartIsAwaited) {
+  const auto [source, destination] = move_until_loaded();
+  ASSERT_TRUE(destination->take());
+  destination->handle_start_ahead();
+  destination->let_go();
+  EXPECT_THAT(refusal(vmm({images_.back()})->start()), HasSubstr("another VMM has locked"));
+  destination->stop_awaiting_start();
+  EXPECT_THAT(refusal(source->start()), HasSubstr("is stale"));
+  ASSERT_EQ(refusal(vmm({images_.back()})->start()), "");
+  EXPECT_THAT(refusal(destination->start()), HasSubstr("is stale"));
+}
+
+TEST_F(ManyImagesTest, TheEndOfTheWaitLeavesAGuestThatHasStartedItsLock) {
+  const auto [source, destination] = move_until_loaded();
+  ASSERT_TRUE(destination->take());
+  destination->handle_start_ahead();
+  ASSERT_TRUE(destination->start());
+  destination->stop_awaiting_start();
+  EXPECT_THAT(refusal(vmm(images_)->start()), HasSubstr("another VMM has locked"));
+}
+
 TEST_F(ManyImagesTest, AnOwnLockIsFoundOnADescriptorThatIsNewerThanTheListing) {
   const Fd asker(::open(images_[0].c_str(), O_RDWR | O_CLOEXEC));
   note_own_descriptors();

@@ -70,8 +70,7 @@ Result<> Fence::update(Place& place, Purpose purpose,
     PF_TRY(written);
   }
   turn.reset();
-  if (place.owes_flush) PF_TRY(place.file->flush());
-  place.owes_flush = false;
+  if (purpose != Purpose::kRun) PF_TRY(flush_at(place));
   // Without a mark, nothing shows that there is room for one by now.
   if (Result<> sound = place.file->check_is_sound(); !sound || mark != Mark()) place.note(sound);
   return learn(place, mark);
@@ -101,13 +100,24 @@ Result<> Fence::note_pause_at(Place& place) const {
   return update(place, Purpose::kPause, [&](Mark& mark) { place.entry.note_pause(mark); });
 }
 
-Result<> Fence::note_run_at(Place& place) const {
+Result<> Fence::flush_at(Place& place) {
+  if (place.owes_flush) PF_TRY(place.file->flush());
+  place.owes_flush = false;
+  return {};
+}
+
+void Fence::note_if_run_is_owed(Place& place, bool is_noted) {
+  place.owes_run = !is_noted && place.owes_flush;
+  if (place.owes_run && place.file->is_file()) touch(place.file->path());  // For paused copies.
+}
+
+Result<> Fence::note_run_at(Place& place, Flush flush) const {
   Result<> noted = update(place, Purpose::kRun, [&](Mark& mark) {
     place.entry.note_run(mark);
     if (place.is_lent) mark.note_loan(vm_);
   });
-  place.owes_run = !noted && place.owes_flush;
-  if (place.owes_run && place.file->is_file()) touch(place.file->path());  // For paused copies.
+  if (noted && flush == Flush::kAtOnce) noted = flush_at(place);
+  note_if_run_is_owed(place, noted.has_value());
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&
       place.file->is_open() && !place.is_left_unguarded)

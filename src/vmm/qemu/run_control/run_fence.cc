@@ -7,6 +7,7 @@
 #include <climits>
 #include <thread>
 
+#include "vmm/fence/own_locks.h"
 #include "vmm/qemu/disks/block_layer.h"
 #include "vmm/qemu/disks/jobs.h"
 #include "vmm/qemu/disks/open_hook.h"
@@ -21,6 +22,8 @@ namespace {
 using Kind = fence::MarkFile::Kind;
 
 constexpr Duration kBetweenLooks = 100ms;
+// Another VMM that wants the lock meanwhile waits for longer than this.
+constexpr Duration kWaitForCont = fence::kPatienceForLock / 2;
 constexpr int kRunStatePaused = 4;
 
 RunFence* installed = nullptr;  // QEMU gives a command no context.
@@ -152,6 +155,7 @@ Result<> RunFence::check_tables() {
 }
 
 Result<> RunFence::admit_write(ImageCommand command) {
+  if (link_.check() && !runs_()) stop_awaiting_start();
   if (link_.check() && may_have_jobs_or_exports()) may_pivot_ = true;
   if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
@@ -232,6 +236,16 @@ Result<> RunFence::take_for_resume() {
   return taken;
 }
 
+// Without a thread to end the wait, there is none.
+void RunFence::mark_run_for_manager() {
+  handle_start_ahead();
+  auto end_wait = [this] {
+    std::this_thread::sleep_for(kWaitForCont);
+    stop_awaiting_start();
+  };
+  if (!start_thread("pf-fence", end_wait)) stop_awaiting_start();
+}
+
 // `cont` takes the disks, and may write to them, before pass() is reached.
 Result<> RunFence::admit_cont() {
   if (has_refused_resume_) PF_TRY(check());
@@ -260,6 +274,7 @@ Result<> RunFence::check_origin() {
 
 // Nothing tells of an image that a mirror has brought, or left behind for others to use.
 void RunFence::follow_disks(Look look) {
+  if (look != Look::kForAStart) stop_awaiting_start();
   if (is_taken()) return;  // By a move, which has just done this.
   use_disks(list_disks(look));
   handle_plug();

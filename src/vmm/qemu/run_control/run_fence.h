@@ -38,6 +38,9 @@ class RunFence final : public fence::Fence {
   // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
   // there.
   Result<> take_for_resume();
+  // Follows that if a manager is to start the guest, and makes every other copy stale. The VM stays
+  // taken for a moment, in which a `cont` usually comes.
+  void mark_run_for_manager();
 
  private:
   // QEMU calls these with its big lock.
