@@ -1,10 +1,8 @@
 #include "os/reboot_notice.h"
 
-#include <unistd.h>
-
 #include <fstream>
 
-#include "os/fd.h"
+#include "os/link_store.h"
 
 namespace pageferry::reboot_notice {
 namespace {
@@ -12,10 +10,11 @@ namespace {
 namespace fs = std::filesystem;
 
 // A VMM may know the socket by a link.
-std::string link_beside(const fs::path& vmm_socket, const char* ending = ".reboot") {
+std::pair<LinkStore, std::string> entry_beside(const fs::path& vmm_socket, const char* ending) {
   std::error_code error;
-  fs::path real = fs::weakly_canonical(vmm_socket, error);
-  return (error ? vmm_socket : real).native() + ending;
+  const fs::path real = fs::weakly_canonical(vmm_socket, error);
+  const fs::path& socket = error ? vmm_socket : real;
+  return {LinkStore(socket.parent_path()), socket.filename().native() + ending};
 }
 
 std::string kernels_boot_id() {
@@ -25,31 +24,22 @@ std::string kernels_boot_id() {
 }
 
 // One who may not read the boot id takes it for current, as it is in /run.
-std::string read_current(const std::string& link) {
-  std::error_code error;
-  std::string text = fs::read_symlink(link, error).native();
+std::string read_current(const fs::path& vmm_socket, const char* ending) {
+  const auto [links, name] = entry_beside(vmm_socket, ending);
+  const std::string text = links.get_or_empty(name);
   return !text.empty() && text.starts_with(kernels_boot_id()) ? text : "";
 }
 
 }  // namespace
 
 Result<> post(const fs::path& vmm_socket, const std::string& grant) {
-  const std::string link = link_beside(vmm_socket);
-  const std::string draft = link + ".new";
-  if (grant.empty()) {
-    if (::unlink(link.c_str()) == 0 || errno == ENOENT) return {};
-    return fail_errno("removing {}", link);
-  }
-  ::unlink(draft.c_str());
-  if (::symlink(fmt::format("{} {}", kernels_boot_id(), grant).c_str(), draft.c_str()) != 0 ||
-      ::rename(draft.c_str(), link.c_str()) != 0) {
-    return fail_errno("making {}", link);
-  }
-  return {};
+  const auto [links, name] = entry_beside(vmm_socket, ".reboot");
+  return grant.empty() ? links.remove(name)
+                       : links.put(name, fmt::format("{} {}", kernels_boot_id(), grant));
 }
 
 std::string read(const fs::path& vmm_socket) {
-  std::string text = read_current(link_beside(vmm_socket));
+  std::string text = read_current(vmm_socket, ".reboot");
   return text.substr(text.find(' ') + 1);
 }
 
@@ -65,7 +55,7 @@ Result<> check_none(const fs::path& vmm_socket) {
 }
 
 bool is_shutting_down(const fs::path& vmm_socket) {
-  return !read_current(link_beside(vmm_socket, ".shutdown")).empty();
+  return !read_current(vmm_socket, ".shutdown").empty();
 }
 
 }  // namespace pageferry::reboot_notice

@@ -1,41 +1,30 @@
 #include "agent/migration/attempt_note.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <cstdlib>
 
 #include "agent/observing/status.h"
+#include "os/link_store.h"
 
 namespace pageferry::attempt_note {
 namespace {
 
-namespace fs = std::filesystem;
-
-fs::path file_of(const Host& host, MigrationId id) {
-  return fs::path(host.config.local.vmm_socket.native() + ".attempts") / to_string(id);
+LinkStore notes_of(const Host& host) {
+  return LinkStore(host.config.local.vmm_socket.native() + ".attempts");
 }
 
 }  // namespace
 
-// A link needs no room for data.
 Result<> write(const Host& host, MigrationId id, AttemptId attempt) {
-  fs::path file = file_of(host, id), draft = file.native() + ".new";
-  ::mkdir(file.parent_path().c_str(), S_IRWXU);
-  ::unlink(draft.c_str());
-  if (::symlink(std::to_string(attempt.value).c_str(), draft.c_str()) == 0 &&
-      ::rename(draft.c_str(), file.c_str()) == 0) {
-    return {};
-  }
-  Result<> failure = fail_errno("making {}", file.native());
-  ::unlink(file.c_str());  // It would call an earlier attempt the last.
-  return failure;
+  const LinkStore notes = notes_of(host);
+  Result<> written = notes.put(to_string(id), std::to_string(attempt.value));
+  // The old note would call an earlier attempt the last.
+  if (!written) std::ignore = notes.remove(to_string(id));
+  return written;
 }
 
 std::optional<AttemptId> read(const Host& host, MigrationId id) {
-  std::error_code error;
-  fs::path text = fs::read_symlink(file_of(host, id), error);
-  if (error) return std::nullopt;
+  const std::string text = notes_of(host).get_or_empty(to_string(id));
+  if (text.empty()) return std::nullopt;
   return AttemptId{std::strtoull(text.c_str(), nullptr, 10)};
 }
 

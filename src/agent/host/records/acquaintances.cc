@@ -1,11 +1,8 @@
 #include "agent/host/records/acquaintances.h"
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
 #include <sstream>
 
 namespace pageferry {
@@ -19,14 +16,11 @@ bool stands_for(const PeerChain& shown, const PeerChain& known) {
 
 }  // namespace
 
-Acquaintances::Acquaintances(const fs::path& vmm_socket) : dir_(vmm_socket.native() + ".peers") {
+Acquaintances::Acquaintances(const fs::path& vmm_socket) : links_(vmm_socket.native() + ".peers") {
   ScopedLock lock(mutex_);
-  std::error_code error, ignored;
-  for (fs::directory_iterator link(dir_, error), end; link != end; link.increment(error)) {
-    struct stat facts{};
-    if (::lstat(link->path().c_str(), &facts) != 0 || facts.st_uid != ::geteuid()) continue;
-    std::istringstream text(link->path().filename().native() + ' ' +
-                            fs::read_symlink(link->path(), ignored).native());
+  for (const std::string& name : links_.names().value_or(std::vector<std::string>())) {
+    if (!links_.is_own(name)) continue;
+    std::istringstream text(name + ' ' + links_.get_or_empty(name));
     uint64_t id = 0;
     int64_t expiry = 0;
     Entry entry;
@@ -47,19 +41,15 @@ void Acquaintances::note(MigrationId id, const PeerChain& chain) {
   Entry& entry = entries_[id.value];
   if (entry.chain.digest == chain.digest) return;
   entry = {chain, ++last_number_};
-  const fs::path draft = dir_ / ".draft";
   const std::string text =
       fmt::format("{} {} {} {}", entry.number, chain.expiry.time_since_epoch().count(), chain.name,
                   fmt::join(chain.digest, " "));
-  ::mkdir(dir_.c_str(), S_IRWXU);
-  ::unlink(draft.c_str());
-  if (::symlink(text.c_str(), draft.c_str()) == 0)
-    std::ignore = ::rename(draft.c_str(), (dir_ / std::to_string(id.value)).c_str());
+  std::ignore = links_.put(std::to_string(id.value), text);
 
   if (entries_.size() <= kKept) return;
   auto oldest =
       std::ranges::min_element(entries_, {}, [](const auto& one) { return one.second.number; });
-  ::unlink((dir_ / std::to_string(oldest->first)).c_str());
+  std::ignore = links_.remove(std::to_string(oldest->first));
   entries_.erase(oldest);
 }
 

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "net/acquaintance.h"
+#include "os/link_store.h"
 
 namespace pageferry {
 
@@ -34,7 +35,7 @@ class Acquaintances {
     uint64_t number = 0;  // The lowest is forgotten first.
   };
 
-  const std::filesystem::path dir_;
+  const LinkStore links_;
   mutable CheckedMutex mutex_;
   std::map<uint64_t, Entry> entries_ PF_GUARDED_BY(mutex_);
   uint64_t last_number_ PF_GUARDED_BY(mutex_) = 0;

@@ -1,8 +1,6 @@
 #include "agent/host/records/shown_figures.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -17,8 +15,6 @@
 namespace pageferry {
 
 namespace {
-
-namespace fs = std::filesystem;
 
 bool has_stayed(int outcome) {
   return outcome == v1::OUTCOME_FAILED || outcome == v1::OUTCOME_CANCELLED;
@@ -90,10 +86,8 @@ void ShownFigures::Figures::put_ending(int shown, v1::Migration& open) const {
 std::set<std::string> ShownFigures::recall(Records& records) {
   ScopedLock lock(mutex_);
   std::set<std::string> restored;
-  std::error_code error;
-  for (fs::directory_iterator entry(dir_, error), end; entry != end; entry.increment(error)) {
-    const std::string id = entry->path().filename();
-    std::istringstream text(fs::read_symlink(entry->path(), error));
+  for (const std::string& id : links_.names().value_or(std::vector<std::string>())) {
+    std::istringstream text(links_.get_or_empty(id));
     Figures figures;
     text >> figures.millionths >> figures.passes >> figures.berth >> figures.outcome >>
         figures.source_has_ended;
@@ -115,7 +109,7 @@ std::set<std::string> ShownFigures::recall(Records& records) {
     bool needs_record = figures.outcome != v1::OUTCOME_COMPLETED && !figures.has_namesake &&
                         figures.record.empty() && !is_open_here;
     if (!is_sound || (record == nullptr && needs_record)) {
-      ::unlink(entry->path().c_str());
+      std::ignore = links_.remove(id);
       continue;
     }
     noted_[id] = figures;
@@ -146,9 +140,8 @@ std::set<std::string> ShownFigures::recall(Records& records) {
   return restored;
 }
 
-// A link needs neither a descriptor nor room for data.
 void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake) {
-  if (dir_.empty()) return;
+  if (links_.folder().empty()) return;
   ScopedLock lock(mutex_);
   auto [entry, is_first] = noted_.try_emplace(migration.id());
   Figures& noted = entry->second;
@@ -221,17 +214,12 @@ bool ShownFigures::forget_boot(const std::string& id, uint64_t berth) {
 bool ShownFigures::write(const std::string& id, const Figures& figures) {
   Figures& noted = noted_[id];
   if (figures == noted) return true;
-  fs::path draft = dir_ / ".draft";
-  ::mkdir(dir_.c_str(), S_IRWXU);
-  ::unlink(draft.c_str());
   std::string text = fmt::format(
       "{} {} {} {} {:d} {:d} {} {:d} {:d} \"{}\" \"{}\" {:d} {:d} {:d} {}", figures.millionths,
       figures.passes, figures.berth, figures.outcome, figures.source_has_ended, figures.is_unknown,
       figures.ending, figures.has_namesake, figures.has_copied, figures.vm, figures.record,
       figures.still_paused, figures.runs_twice, figures.arrived_stopped, figures.arrived_at);
-  if (::symlink(text.c_str(), draft.c_str()) != 0 ||
-      ::rename(draft.c_str(), (dir_ / id).c_str()) != 0)
-    return false;
+  if (!links_.put(id, text)) return false;
   noted = figures;
   return true;
 }
@@ -290,7 +278,7 @@ bool ShownFigures::has_arrived(const std::string& id, uint64_t berth) {
 
 void ShownFigures::forget(const std::string& id) {
   ScopedLock lock(mutex_);
-  if (noted_.erase(id) > 0) ::unlink((dir_ / id).c_str());
+  if (noted_.erase(id) > 0) std::ignore = links_.remove(id);
 }
 
 }  // namespace pageferry

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/mutex.h"
+#include "os/link_store.h"
 #include "pageferry/v1/agent.pb.h"
 
 namespace pageferry {
@@ -18,7 +19,7 @@ namespace pageferry {
 class ShownFigures {
  public:
   // With an empty path it keeps nothing.
-  explicit ShownFigures(std::filesystem::path dir) : dir_(std::move(dir)) {}
+  explicit ShownFigures(std::filesystem::path dir) : links_(std::move(dir)) {}
 
   using Records = std::map<std::string, v1::Migration, std::less<>>;
 
@@ -79,7 +80,7 @@ class ShownFigures {
 
   bool write(const std::string& id, const Figures& figures) PF_REQUIRES(mutex_);
 
-  const std::filesystem::path dir_;
+  const LinkStore links_;
   CheckedMutex mutex_;
   std::map<std::string, Figures> noted_ PF_GUARDED_BY(mutex_);
   std::set<std::string> without_record_ PF_GUARDED_BY(mutex_);

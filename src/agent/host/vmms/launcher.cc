@@ -13,6 +13,7 @@
 #include "agent/host/resources/command.h"
 #include "base/units.h"
 #include "daemon/log.h"
+#include "os/link_store.h"
 
 namespace pageferry {
 namespace {
@@ -22,6 +23,8 @@ namespace fs = std::filesystem;
 // Enough for a script that runs the VMM under a few wrappers that fork, such as sudo.
 constexpr int kMostGenerations = 16;
 constexpr std::string_view kPending = ".pending";
+
+std::string pending_name(AttemptId attempt) { return fmt::format("{}{}", attempt.value, kPending); }
 
 }  // namespace
 
@@ -121,34 +124,23 @@ bool Launcher::has_started_any() const {
   return fs::exists(folder(), error);
 }
 
-fs::path Launcher::pending_file(AttemptId attempt) const {
-  return folder() / fmt::format("{}{}", attempt.value, kPending);
-}
-
-// A symbolic link holds its text from the moment that it exists, and takes no page of a full /run.
 void Launcher::note_pending(const Pending& launch) const {
-  fs::path file = pending_file(launch.attempt), draft = file.native() + ".new";
   std::string text = fmt::format("{} {} {} {}", launch.attempt.value,
                                  launch.until.time_since_epoch().count(), launch.vm, launch.source);
-  ::mkdir(folder().c_str(), S_IRWXU);
-  ::unlink(draft.c_str());
-  if (::symlink(text.c_str(), draft.c_str()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0)
-    return;
-  log::warn("cannot record a launch",
-            {{"error", fail_errno("making {}", file.native()).error().message}});
+  if (Result<> noted = LinkStore(folder()).put(pending_name(launch.attempt), text); !noted)
+    log::warn("cannot record a launch", {{"error", noted.error().message}});
 }
 
-void Launcher::forget_pending(AttemptId attempt) const { ::unlink(pending_file(attempt).c_str()); }
+void Launcher::forget_pending(AttemptId attempt) const {
+  std::ignore = LinkStore(folder()).remove(pending_name(attempt));
+}
 
 std::vector<Launcher::Pending> Launcher::pending() const {
   std::vector<Pending> all;
-  std::error_code error, ignored;
-  for (fs::directory_iterator entry(folder(), error), end; entry != end; entry.increment(error)) {
-    struct stat file{};
-    if (entry->path().extension() != kPending || ::lstat(entry->path().c_str(), &file) != 0 ||
-        file.st_uid != ::geteuid())
-      continue;
-    std::istringstream text(fs::read_symlink(entry->path(), ignored).native());
+  const LinkStore links(folder());
+  for (const std::string& name : links.names().value_or(std::vector<std::string>())) {
+    if (!name.ends_with(kPending) || !links.is_own(name)) continue;
+    std::istringstream text(links.get_or_empty(name));
     Pending launch;
     Duration::rep until = 0;
     if (!(text >> launch.attempt.value >> until >> launch.vm)) continue;

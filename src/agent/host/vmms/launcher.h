@@ -68,7 +68,6 @@ class Launcher {
   std::vector<Pending> pending() const;
 
  private:
-  std::filesystem::path pending_file(AttemptId attempt) const;
   std::filesystem::path record_of(std::string_view vm, pid_t process, const Birth& birth) const;
   Result<std::filesystem::path> record(std::string_view vm, pid_t process,
                                        const Birth& birth) const;
