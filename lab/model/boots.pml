@@ -1,6 +1,6 @@
 /*
- * The guards against boots of one VM without a fence, on three hosts. It follows src/agent/boots,
- * src/agent/whereabouts and src/vmm/boot_guard. The handover is a single step here, and every
+ * The guards against boots of one VM without a fence, on three hosts. It follows
+ * src/agent/boot_guard and src/vmm/boot_guard. The handover is a single step here, and every
  * operator's word is true. Each BUG_ macro plants one mistake, which the checks must find.
  */
 

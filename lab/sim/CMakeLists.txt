@@ -3,7 +3,7 @@ add_library(sim OBJECT
   mishaps.cc network.cc pace.cc plan.cc real_deltas.cc run.cc scenario.cc stores.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
   vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
-target_link_libraries(sim PUBLIC pf_delta pf_driver pf_guest CLI11::CLI11)
+target_link_libraries(sim PUBLIC pf_boot_rule pf_delta pf_driver pf_guest CLI11::CLI11)
 
 add_executable(pageferry-sim)
 target_link_libraries(pageferry-sim PRIVATE sim)

@@ -6,6 +6,7 @@
 
 #include "core/ownership/routing.h"
 #include "sim/stores.h"
+#include "vmm/boot_guard/rule/search.h"
 
 namespace pageferry::sim {
 
@@ -90,6 +91,9 @@ class Host {
   std::vector<ownership::AttachedVmm> attached_vmms(const Guest& guest) const;
   ownership::Evidence evidence_on(const Guest& guest) const;
   ownership::Verdict judge(const wire::Hello& hello, const std::vector<Migration*>& running);
+  boot_rule::Presence presence_of(const Guest& guest) const;
+  // Fails the run if a host that a VM has left would boot it, though it runs here.
+  void check_boot_guard() const;
   void end_stale_copies(const Guest& guest);
   void note_boot(const Guest& guest);
   void attach(Stores::Boot& boot);

@@ -5,11 +5,32 @@
 #include "core/ownership/routing.h"
 #include "core/ownership/staleness.h"
 #include "sim/host.h"
+#include "vmm/boot_guard/rule/rule.h"
 
 namespace pageferry::sim {
 
 using ownership::AttachedVmm;
 using ownership::Move;
+
+namespace {
+
+// The call itself is not modelled.
+class OneHost final : public boot_rule::OtherHosts {
+ public:
+  explicit OneHost(boot_rule::Answer answer) : answer_(std::move(answer)) {}
+
+  boot_rule::Answer ask(const boot_rule::Referral& /*host*/) override { return answer_; }
+  boot_rule::Answer ask_again(const boot_rule::Referral& /*host*/,
+                              const std::optional<std::string>& /*circle*/) override {
+    return answer_;
+  }
+  bool is_out_of_time() const override { return false; }
+
+ private:
+  const boot_rule::Answer answer_;
+};
+
+}  // namespace
 
 std::vector<Record> Host::records_of(const Guest& guest) const {
   std::vector<Record> records;
@@ -89,6 +110,37 @@ ownership::Verdict Host::judge(const wire::Hello& hello, const std::vector<Migra
   return ownership::route(hello, peer, /*is_welcome=*/true, evidence);
 }
 
+// As agent/boot_guard/whereabouts.cc reads it.
+boot_rule::Presence Host::presence_of(const Guest& guest) const {
+  const std::vector<Record> records = records_of(guest);
+  const bool has_come = std::ranges::any_of(records, ownership::has_taken_vm_in);
+  const bool is_moving = std::ranges::any_of(records, ownership::may_hold_copy);
+  auto runs = [&](const AttachedVmm& vmm) {
+    return has_come || vmm.state != AttachedVmm::State::kOther;
+  };
+  return {.has_heard_all = has_unheard_vmm() ? fail("a VMM has yet to attach") : Result<>(),
+          .was_moving = is_moving,
+          .runs = std::ranges::any_of(attached_vmms(guest), runs),
+          .is_moving = is_moving};
+}
+
+void Host::check_boot_guard() const {
+  for (const Vmm& vmm : vmms_) {
+    const Guest& guest = vmm.guest();
+    if (guest.runner() != &vmm || vmm.role() != Role::kDestination || !vmm.alive() ||
+        vmm.ending() == PAGEFERRY_DISCARDED)
+      continue;
+    // An operator has given the VM up, and its VMM is about to hear: see the journal's
+    // boot-guard.md.
+    if (vmm.ledger() && vmm.ledger()->open().stage() == Stage::kLost) continue;
+    OneHost asked(boot_rule::answer(presence_of(guest)));
+    const vmm::Departure left{.address = "here", .refuses = vmm::Departure::Refuses::kUnlessDenied};
+    world_.timeline.require(!boot_rule::check_departure({}, left, &asked), "one runner",
+                            "VM {} runs at its destination, and its source would boot it",
+                            guest.number());
+  }
+}
+
 void Host::revise_refusal(Migration& migration, wire::Status& refusal) const {
   LastWord word = migration.ledger().last_word();
   if (word == LastWord::kAwaited || word == LastWord::kAbandoned)
@@ -135,6 +187,7 @@ void Host::remember(Migration& migration, const Summary& summary, bool ended) {
 
 // The agent does this whenever a VMM has attached, or a migration has stopped.
 void Host::end_stale_copies(const Guest& guest) {
+  check_boot_guard();
   std::vector<Record> records = records_of(guest);
   for (Migration* migration : migrations_of(guest)) {
     const Record& record = migration->record();

@@ -34,7 +34,7 @@ class Stores {
   void load();
 
   // These lie beside the sockets, and outlast any agent and disk.
-  std::set<MigrationId> noted_boots;        // See vmm/move_notice.h.
+  std::set<MigrationId> noted_boots;        // See vmm/boot_guard/move_notice.h.
   std::map<MigrationId, bool> shown_boots;  // For each migration that a destination has shown.
   std::map<MigrationId, AttemptId> last_attempts;
   std::set<AttemptId> shown_arrivals;

@@ -81,8 +81,9 @@ pageferry_library(agent
     agent_metrics.cc
     arrivals.cc
     authenticator.cc
-    boots.cc
-    whereabouts.cc
+    boot_guard/boots.cc
+    boot_guard/question_form.cc
+    boot_guard/whereabouts.cc
     descriptor_store.cc
     dispatcher.cc
     door.cc
@@ -127,6 +128,7 @@ pageferry_test(agent
     migration/fillers_test.cc
     migration/ledger_file_test.cc
     migration/steering_test.cc
+    boot_guard/question_form_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "agent/boot_guard/whereabouts.h"
 #include "agent/dry_run/inquiry.h"
 #include "agent/host/resources/headroom.h"
 #include "agent/libvirt/postcopy_end.h"
-#include "agent/whereabouts.h"
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
 #include "core/ownership/staleness.h"

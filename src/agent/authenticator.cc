@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "agent/observing/status.h"
-#include "vmm/move_notice.h"
+#include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
 namespace {

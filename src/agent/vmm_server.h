@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "agent/boots.h"
+#include "agent/boot_guard/boots.h"
 #include "agent/dispatcher.h"
 #include "agent/migration/farewells.h"
 #include "os/unix_listener.h"

@@ -4,8 +4,8 @@
 
 #include "base/vm_spec.h"
 #include "cli/commands.h"
-#include "vmm/boot_question.h"
-#include "vmm/departure.h"
+#include "vmm/boot_guard/departure_record.h"
+#include "vmm/boot_guard/question.h"
 #include "vmm/fence/fence.h"
 #include "vmm/qemu/launch/launch.h"
 #include "vmm/qemu/launch/named_files.h"
@@ -16,7 +16,7 @@ namespace {
 
 // The adapter has the last word, but only once QEMU has opened the images.
 bool has_fence_missed_last_run(const vmm::Boot& boot, std::span<const std::string> command) {
-  const fence::Move move = vmm::Departure::move_of(boot.socket, boot.vm);
+  const fence::Move move = vmm::departure_record::move_of(boot.socket, boot.vm);
   if (move.id == 0) return false;
   std::vector<std::string> images = qemu::files_named_in(command);
   std::erase_if(images, [](const std::string& path) {

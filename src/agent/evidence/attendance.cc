@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "vmm/move_notice.h"
+#include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
 namespace {

@@ -4,7 +4,7 @@
 #include "agent/observing/status.h"
 #include "base/vm_spec.h"
 #include "net/endpoint.h"
-#include "vmm/move_notice.h"
+#include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
 

@@ -120,6 +120,10 @@ bool has_taken_vm_in(const Record& move) {
          (move.stage == Stage::kHandedOver || move.stage == Stage::kCompleted);
 }
 
+bool may_hold_copy(const Record& move) {
+  return !has_ended(move.stage) && (move.role == Role::kSource || move.stage >= Stage::kPaused);
+}
+
 bool has_kept_vm_here(const Record& move) {
   bool was_lost_here = move.stage == Stage::kLost && !move.may_have_told_of_pause();
   return move.role == Role::kSource && (stays_at_source(move.stage) || was_lost_here);

@@ -31,6 +31,8 @@ bool is_before_pause(const Move& saved, std::span<const Record> under_way);
 
 // Whether the move has made this host the VM's owner, though memory may have yet to arrive.
 bool has_taken_vm_in(const Record& move);
+// Whether this host may hold a copy for the move. Its VMM need not live for that.
+bool may_hold_copy(const Record& move);
 // Whether it has ended, and no other host can have got the VM from this source.
 bool has_kept_vm_here(const Record& move);
 

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "os/reboot_notice.h"
-#include "vmm/boot_question.h"
+#include "vmm/boot_guard/question.h"
 #include "vmm/libvirt/domain.h"
 #include "vmm/libvirt/sharing.h"
 #include "vmm/qemu/hooks/safety.h"

@@ -1,13 +1,10 @@
 #include "agent/host/records/departures.h"
 
-#include <unistd.h>
-
 #include <functional>
 
 #include "agent/host/records/state_file.h"
 #include "base/vm_spec.h"
 #include "daemon/log.h"
-#include "vmm/move_notice.h"
 
 namespace pageferry {
 namespace {
@@ -23,12 +20,11 @@ constexpr const char* kRestoredIn = ".boot";
 
 Result<std::set<std::string>> vms_in(const fs::path& folder) {
   std::set<std::string> vms;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
-    if (std::string name = entry->path().filename(); validate_vm_name(name)) vms.insert(name);
+  const Result<std::vector<std::string>> names = LinkStore(folder).names();
+  if (!names && names.error().kind == Error::Kind::kNotFound) return vms;
+  for (const std::string& name : PF_TRY(names)) {
+    if (validate_vm_name(name)) vms.insert(name);
   }
-  if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory)
-    return fail("reading {}: {}", folder.native(), error.message());
   return vms;
 }
 
@@ -36,7 +32,7 @@ Result<std::set<std::string>> vms_in(const fs::path& folder) {
 
 Departures::Departures(const fs::path& socket, const fs::path& state_dir,
                        const std::string& boot_id)
-    : folder_(Departure::folder_beside(socket)),
+    : links_(vmm::departure_record::folder_beside(socket), LinkStore::Readers::kAll),
       on_disk_(state_dir / "left"),
       boot_("boot " + boot_id) {
   {
@@ -52,18 +48,10 @@ Result<> Departures::change(const std::string& vm, const Step& step) {
   Slot after = before;
   step(after);
   if (after == before) return {};
-  if (after) {
-    PF_TRY(write(vm, after->text()));
-  } else if (::unlink((folder_ / vm).c_str()) != 0) {
-    return fail_errno("removing {}", (folder_ / vm).native());
-  }
+  PF_TRY(after ? links_.put(vm, after->text()) : links_.remove(vm));
   unsaved_.insert(vm);
   bell_.ring();
   return {};
-}
-
-Result<> Departures::write(const std::string& name, const std::string& text) {
-  return vmm::move_notice::publish(folder_ / name, folder_ / kDraft, text);
 }
 
 Result<> Departures::note(const std::string& vm, Departure departure, bool is_picked_up) {
@@ -145,18 +133,17 @@ Result<> Departures::forget_unless_changed(const std::string& vm, const Slot& se
 Result<> Departures::restore() {
   if (is_restored_) return {};
   std::set<std::string> saved = PF_TRY(vms_in(on_disk_));
-  std::error_code missing;
-  const bool is_first = fs::read_symlink(folder_ / kRestoredIn, missing) != boot_;
+  const bool is_first = links_.get_or_empty(kRestoredIn) != boot_;
   for (const std::string& vm : is_first ? saved : std::set<std::string>()) {
-    const Slot copy = PF_TRY(Departure::read(on_disk_, vm));
+    const Slot copy = PF_TRY(vmm::departure_record::read(on_disk_, vm));
     PF_TRY(change(vm, [&](Slot& record) {
       if (!record) record = copy;
     }));
   }
   ScopedLock lock(mutex_);
-  if (is_first) PF_TRY(write(kRestoredIn, boot_));
+  if (is_first) PF_TRY(links_.put(kRestoredIn, boot_));
   unsaved_.merge(saved);
-  unsaved_.merge(PF_TRY(vms_in(folder_)));
+  unsaved_.merge(PF_TRY(vms_in(links_.folder())));
   is_restored_ = true;
   return {};
 }
@@ -164,7 +151,7 @@ Result<> Departures::restore() {
 Result<> Departures::copy_to_disk(const std::string& vm) {
   const Slot record = PF_TRY(find(vm));
   if (!record) return state_file::remove(on_disk_ / vm);
-  if (Departure::read(on_disk_, vm).value_or(std::nullopt) == record) return {};
+  if (vmm::departure_record::read(on_disk_, vm).value_or(std::nullopt) == record) return {};
   return state_file::replace(on_disk_ / vm, on_disk_ / kDraft, record->text(), 0644);
 }
 

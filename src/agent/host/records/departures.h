@@ -5,14 +5,16 @@
 #include <thread>
 
 #include "base/mutex.h"
+#include "os/link_store.h"
 #include "os/wait.h"
-#include "vmm/departure.h"
+#include "vmm/boot_guard/departure_record.h"
 
 namespace pageferry {
 
-// Keeps the records of vmm/departure.h. The truth is beside the socket, where no disk can hold it
-// up. A copy in `state_dir` outlasts a reboot, and is tried again each second until it is written.
-// Any thread may use this, and only the constructor and save() wait for the disk.
+// Keeps the records of vmm/boot_guard/departure_record.h. The truth is beside the socket, where no
+// disk can hold it up. A copy in `state_dir` outlasts a reboot, and is tried again each second
+// until it is written. Any thread may use this, and only the constructor and save() wait for the
+// disk.
 class Departures {
  public:
   using Departure = vmm::Departure;
@@ -22,7 +24,7 @@ class Departures {
              const std::string& boot_id);
 
   Result<std::optional<Departure>> find(const std::string& vm) const {
-    return Departure::read(folder_, vm);
+    return vmm::departure_record::read(links_.folder(), vm);
   }
 
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
@@ -58,12 +60,11 @@ class Departures {
 
   // Stores what `step` makes of the record. No other change comes in between.
   Result<> change(const std::string& vm, const Step& step);
-  Result<> write(const std::string& name, const std::string& text) PF_REQUIRES(mutex_);
   Result<> restore() PF_REQUIRES(disk_mutex_);
   Result<> copy_to_disk(const std::string& vm) PF_REQUIRES(disk_mutex_);
   void keep_saving(const std::stop_token& stop);
 
-  const std::filesystem::path folder_;
+  const LinkStore links_;
   const std::filesystem::path on_disk_;
   const std::string boot_;
 

@@ -8,7 +8,7 @@
 #include "base/limits.h"
 #include "daemon/log.h"
 #include "os/process.h"
-#include "vmm/boot_guard.h"
+#include "vmm/boot_guard/rule/rule.h"
 
 namespace pageferry {
 namespace {
@@ -130,7 +130,7 @@ Result<> VmRegistry::check_twin(const std::string& name, State state, pid_t proc
     if (twin->name() != name || !is_in_the_way(its_state) || !twin->alive()) continue;
     bool has_detached = process != 0 && twin->pid() == process && twin->has_hung_up();
     if (its_state != state || !(has_detached || twin->has_exited()))
-      return vmm::refuse_as_twin(name, twin->pid());
+      return boot_rule::refuse_as_twin(name, twin->pid());
     its_state = v1::Vm::STATE_GONE;
   }
   return {};

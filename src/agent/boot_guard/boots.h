@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/roster.h"
-#include "vmm/boot_guard.h"
+#include "vmm/boot_guard/own_host.h"
 
 namespace pageferry {
 
@@ -30,7 +30,6 @@ class Boots {
   Result<std::optional<vmm::Departure>> look(const vmm::Boot& boot, pid_t caller);
   Result<> check_is_not_expected(const std::string& vm, pid_t caller);
   Result<> check_managed(const vmm::MayBoot& question);
-  Result<> check_runs_nowhere(const std::string& vm, const vmm::Departure& left);
   Result<> check_notices(const vmm::Boot& boot, std::span<const Record> under_way) const;
   void take_down_void_notices(const vmm::Boot& boot);
 

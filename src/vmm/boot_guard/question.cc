@@ -1,8 +1,7 @@
-#include "vmm/boot_question.h"
+#include "vmm/boot_guard/question.h"
 
 #include "os/wait.h"
-#include "vmm/boot_guard.h"
-#include "vmm/departure.h"
+#include "vmm/boot_guard/own_host.h"
 #include "vmm/socket.h"
 
 namespace pageferry::vmm {
@@ -13,7 +12,7 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterADeparture = 10s;
 
 Result<Message> ask_agent(const Boot& boot) {
-  auto left = PF_TRY(Departure::read(Departure::folder_beside(boot.socket), boot.vm));
+  const std::optional<Departure> left = PF_TRY(find_departure(boot));
   Instant deadline = now() + (left ? kPatienceAfterADeparture : kPatience);
   Fd socket = PF_TRY(connect_to_agent(boot.socket));
   PF_TRY(send(socket, MayBoot{boot.vm, boot.is_unfenced, boot.ticket}));
@@ -42,16 +41,11 @@ Result<> ask_whether_it_may_boot(const Boot& boot) {
 }
 
 Result<> ask_if_it_has_left(const Boot& boot) {
-  const std::optional<Departure> left =
-      Departure::read(Departure::folder_beside(boot.socket), boot.vm).value_or(std::nullopt);
-  if (!left || left->ticket != boot.ticket) return {};
-  if (boot.ticket == Ticket{}) {
-    const bool is_misjudged =
-        boot.is_unfenced && left->refuses == Departure::Refuses::kUnlessFenced;
-    return is_misjudged ? check_verdict(ask_agent(boot)) : Result<>();
-  }
+  if (!boot_rule::must_ask_agent(boot.for_rule(), find_departure(boot).value_or(std::nullopt)))
+    return {};
   const Result<Message> answer = ask_agent(boot);
-  return answer ? check_verdict(answer) : check_needs_no_agent(boot);
+  // A VMM without a manager has yet to attach, and looks at the record itself after that.
+  return answer || boot.ticket == Ticket{} ? check_verdict(answer) : check_needs_no_agent(boot);
 }
 
 }  // namespace pageferry::vmm

@@ -5,10 +5,12 @@
 #include <string>
 
 #include "base/ids.h"
+#include "vmm/boot_guard/rule/rule.h"
 #include "vmm/presence.h"
 
-// Whether a VM may be booted on this host, by what lies beside the agent's socket. The agent asks
-// this for each VMM that calls, and the library for itself. A refusal changes nothing.
+// Reads what lies beside the agent's socket, and has rule/rule.h decide whether a VM may be booted.
+// The agent does this for each VMM that calls, and the library for itself. A refusal changes
+// nothing.
 namespace pageferry::vmm {
 
 // For a boot whose VMM has yet to start. Zero is the holder of a notice that has none.
@@ -18,11 +20,12 @@ struct Boot {
   std::filesystem::path socket;
   std::string vm;
   PresenceId vmm = 0;
-  // The VMM may be running the VM already. A refusal would then only hide that from a kept copy.
   bool may_have_begun = false;
-  // Its fence has missed the VM's last run, and so cannot tell whether that has ended.
   bool is_unfenced = false;
   Ticket ticket;
+
+  // That type says what the fields mean.
+  boot_rule::Boot for_rule() const { return {vm, vmm, may_have_begun, is_unfenced, ticket}; }
 };
 
 // Whether that move still counts, though neither a VMM nor a keeper of it can be seen.
@@ -36,12 +39,10 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 Result<> look_before_calling(const Boot& boot);
 // And this one afterwards. Without an agent's word, it also fails for a VM that has left.
 Result<> check_own_boot(const Boot& boot, bool was_admitted);
+// The record for the name of its VM, if there is one.
+Result<std::optional<Departure>> find_departure(const Boot& boot);
 // Fails if the VM has left, and only another host's answer can admit this boot.
 Result<> check_needs_no_agent(const Boot& boot);
-
-// `since` says what is known of the VM that has left.
-std::unexpected<Error> refuse_as_departed(const std::string& vm, std::string_view since);
-std::unexpected<Error> refuse_as_twin(const std::string& vm, pid_t first);
 
 // For a VM with a manager, which has to be able to start it at any other time.
 Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm);

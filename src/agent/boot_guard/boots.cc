@@ -1,21 +1,13 @@
-#include "agent/boots.h"
+#include "agent/boot_guard/boots.h"
 
 #include <algorithm>
 
-#include "agent/whereabouts.h"
-#include "vmm/move_notice.h"
+#include "agent/boot_guard/whereabouts.h"
+#include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
-namespace {
 
 using vmm::Departure;
-
-bool refuses_boot(whereabouts::Finding::Kind finding, const Departure& left) {
-  using enum whereabouts::Finding::Kind;
-  return finding == kRuns || (finding == kUnknown && left.needs_denial());
-}
-
-}  // namespace
 
 Result<> Boots::admit(const Vm& vm) {
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
@@ -55,9 +47,9 @@ bool Boots::needs_denial(const vmm::MayBoot& question) const {
 // A manager moves its VMs unseen too, so a refusal does not make the record firm.
 Result<> Boots::check_managed(const vmm::MayBoot& question) {
   const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
-  if (!left || left->ticket != question.ticket) return {};
-  auto [kind, text] = whereabouts::search(host_, question.name, *left);
-  if (refuses_boot(kind, *left)) return vmm::refuse_as_departed(question.name, text);
+  const boot_rule::Boot boot{.vm = question.name, .ticket = question.ticket};
+  if (!boot_rule::is_of(boot, left)) return {};
+  PF_TRY(whereabouts::check_departure(host_, boot, left));
   std::ignore = host_.departures.forget_unless_changed(question.name, left);
   return {};
 }
@@ -93,7 +85,9 @@ Result<std::optional<Departure>> Boots::look(const vmm::Boot& boot, pid_t caller
   PF_TRY(check_is_not_expected(boot.vm, caller));
   if (boot.is_unfenced) host_.departures.note_no_fence(boot.vm, std::nullopt);
   std::optional<Departure> left = PF_TRY(host_.departures.find(boot.vm));
-  if (left && left->ticket == Ticket{}) PF_TRY(check_runs_nowhere(boot.vm, *left));
+  const Result<> may_boot = whereabouts::check_departure(host_, boot.for_rule(), left);
+  if (!may_boot && left && !left->address.empty()) host_.departures.make_firm(boot.vm);
+  PF_TRY(may_boot);
   return left;
 }
 
@@ -103,18 +97,6 @@ Result<> Boots::check_is_not_expected(const std::string& vm, pid_t caller) {
   if (!is_free)
     std::ignore = host_.departures.note(vm, {.peer = "another host"}, /*is_picked_up=*/true);
   return is_free;
-}
-
-Result<> Boots::check_runs_nowhere(const std::string& vm, const Departure& left) {
-  if (left.address.empty()) return vmm::refuse_as_departed(vm, "was last known on another host");
-  if (left.is_firm()) {
-    return vmm::refuse_as_departed(
-        vm, fmt::format("was sent to {}, and a boot has been refused here since", left.peer));
-  }
-  auto [kind, text] = whereabouts::search(host_, vm, left);
-  if (!refuses_boot(kind, left)) return {};
-  host_.departures.make_firm(vm);
-  return vmm::refuse_as_departed(vm, text);
 }
 
 // Between two keepers, only this agent holds the copy. And a source that has not handed the VM over
@@ -133,7 +115,8 @@ Result<> Boots::check_notices(const vmm::Boot& boot, std::span<const Record> und
   });
 }
 
-// They stood only so that no boot would go unseen, and the history gets to know of this one.
+// Removes the notices whose holder has exited. They only served to detect a boot, and the history
+// gets to know of this one.
 void Boots::take_down_void_notices(const vmm::Boot& boot) {
   auto notices = vmm::move_notice::of_vm(boot.socket, boot.vm);
   if (!notices) return;

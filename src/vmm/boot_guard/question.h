@@ -1,6 +1,6 @@
 #pragma once
 
-#include "vmm/boot_guard.h"
+#include "vmm/boot_guard/own_host.h"
 
 namespace pageferry::vmm {
 

@@ -11,7 +11,7 @@
 // agent and its disk meanwhile.
 //
 // For each move the agent posts a notice beside its socket, which anyone can read, until the move
-// has ended. That keeps most boots away: see boot_guard.h. Whoever starts a VM of that name all the
+// has ended. That keeps most boots away: see rule/rule.h. Whoever starts a VM of that name all the
 // same leaves a note there. That can cost the copy its life, so only the agent's user and root can
 // write one. `move` is the migration's id.
 namespace pageferry::vmm::move_notice {
@@ -27,10 +27,6 @@ struct Notice {
 
   bool vmm_lives() const;
 };
-
-// Replaces a link in one step, in a directory that it makes and opens to all.
-Result<> publish(const std::filesystem::path& link, const std::filesystem::path& draft,
-                 const std::string& text);
 
 // `vmm` is the holder's process, or 0 if only a keeper is left. `holder` is 0 if nothing is.
 Result<> post(const std::filesystem::path& socket, const std::string& move, const std::string& vm,

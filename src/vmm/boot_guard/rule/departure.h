@@ -1,12 +1,8 @@
 #pragma once
 
-#include <filesystem>
-#include <optional>
 #include <string>
 
 #include "base/ids.h"
-#include "base/result.h"
-#include "vmm/fence/own_entry.h"
 
 namespace pageferry::vmm {
 
@@ -41,13 +37,6 @@ struct Departure {
   std::string text() const;
   // A text that is damaged stands for a VM that may be anywhere.
   static Departure parse(const std::string& text);
-
-  static std::filesystem::path folder_beside(const std::filesystem::path& socket);
-  // Returns nothing only if there is no such record.
-  static Result<std::optional<Departure>> read(const std::filesystem::path& folder,
-                                               const std::string& vm);
-  // The id and the start of the move in the record beside that socket, or zeros.
-  static fence::Move move_of(const std::filesystem::path& socket, const std::string& vm);
 };
 
 }  // namespace pageferry::vmm

@@ -1,24 +1,17 @@
 #pragma once
 
 #include "agent/evidence/attendance.h"
-#include "vmm/departure.h"
+#include "vmm/boot_guard/rule/rule.h"
 
 // Asks, and answers, whether a VM that has left one host may run on another. docs/wire.md has the
 // frames.
 namespace pageferry::whereabouts {
 
-struct Finding {
-  enum class Kind : uint8_t { kNowhere, kRuns, kUnknown };
+// The rule's, with this agent's way to the other hosts. It waits for a few seconds at most.
+Result<> check_departure(const Host& host, const boot_rule::Boot& boot,
+                         const std::optional<vmm::Departure>& left);
 
-  Kind kind = Kind::kUnknown;
-  std::string text;  // For an operator. It follows "the VM".
-};
-
-// Follows the VM from host to host, for a few seconds at most. Silence and errors are kUnknown,
-// unless only a lead has named that host.
-Finding search(const Host& host, const std::string& vm, const vmm::Departure& departure);
-
-// Whether a dry run's hello is that of search().
+// Whether a dry run's hello is a question of that.
 bool is_question(const wire::Hello& hello);
 // Whether a VMM runs the VM on this host now. Neither of these waits.
 bool runs_here(Host& host, Roster& roster, const std::string& vm);

@@ -1,0 +1,77 @@
+#include "agent/boot_guard/question_form.h"
+
+#include <sstream>
+
+namespace pageferry::question_form {
+namespace {
+
+using boot_rule::Answer;
+using boot_rule::Referral;
+
+// A rejection's reason names the next host behind one of these words.
+constexpr std::string_view kSentOnWord = "sent-on";
+constexpr std::string_view kLeadWord = "may-be-on";
+// A question's traits have the asker behind the first of these. A line with the second may lead.
+constexpr std::string_view kAsker = "=asker=";
+constexpr std::string_view kCircle = "=circle=#";
+
+std::optional<Referral> referral_in(const std::string& reason) {
+  Referral next;
+  std::string word;
+  std::istringstream words(reason);
+  words >> word >> next.address >> next.move >> std::ws;
+  if ((word != kSentOnWord && word != kLeadWord) || !std::getline(words, next.peer)) return {};
+  if (next.move.starts_with('#')) next.move.erase(0, 1);
+  next.is_lead = word == kLeadWord;
+  return next;
+}
+
+}  // namespace
+
+wire::Hello question(MigrationId id, const std::string& vm, Ticket ticket, const Asker& asker) {
+  const std::string circle = asker.circle ? fmt::format("{}{}\n", kCircle, *asker.circle) : "";
+  return {.id = id,
+          .epoch = wire::kLastEpoch,
+          .vm = std::string_view(vm),
+          .shapes = {{kBlockBytes, kBlockBytes}},
+          .ticket = ticket,
+          .traits = fmt::format("{}{}{} {}", circle, kAsker, asker.port, asker.host),
+          .purpose = wire::Purpose::kDryRun};
+}
+
+std::optional<Asker> asker_in(const wire::Hello& question) {
+  Asker asker;
+  std::string_view text = question.traits;
+  const size_t end = text.find('\n');
+  if (text.starts_with(kCircle) && end != std::string_view::npos) {
+    asker.circle = text.substr(kCircle.size(), end - kCircle.size());
+    text.remove_prefix(end + 1);
+  }
+  if (!text.starts_with(kAsker)) return {};
+  std::istringstream(std::string(text.substr(kAsker.size(), kMaxHostBytes))) >> asker.port >>
+      asker.host;
+  return asker;
+}
+
+wire::Frame frame_of(const Answer& answer) {
+  using enum Answer::Kind;
+  if (answer.kind == kRuns || answer.kind == kNotHere)
+    return wire::Prospect{.runs_vm = answer.kind == kRuns};
+  if (answer.kind != kSentOn)
+    return wire::Reject{answer.kind == kNever, std::string_view(answer.why)};
+  const auto& [move, peer, address, is_lead] = answer.next;
+  const std::string text =
+      fmt::format("{} {} #{} {}", is_lead ? kLeadWord : kSentOnWord, address, move, peer);
+  return wire::Reject{true, std::string_view(text)};
+}
+
+Answer answer_in(const Result<wire::Prospect>& reply) {
+  using enum Answer::Kind;
+  if (reply) return {reply->runs_vm ? kRuns : kNotHere};
+  const std::string& reason = reply.error().message;
+  if (reply.error().kind != Error::Kind::kRefused) return {kNotYet, reason};
+  const std::optional<Referral> next = referral_in(reason);
+  return next ? Answer{kSentOn, reason, *next} : Answer{kNever, reason};
+}
+
+}  // namespace pageferry::question_form

@@ -1,0 +1,69 @@
+#include "vmm/boot_guard/own_host.h"
+
+#include <thread>
+
+#include "os/reboot_notice.h"
+#include "os/wait.h"
+#include "vmm/boot_guard/departure_record.h"
+#include "vmm/boot_guard/move_notice.h"
+
+namespace pageferry::vmm {
+namespace {
+
+using enum Error::Kind;
+
+// An agent needs a moment to end a move whose VMM has exited in precopy.
+constexpr Duration kEndingTime = 1s;
+
+Result<std::vector<boot_rule::Notice>> read_notices(const std::filesystem::path& socket,
+                                                    const std::string& vm,
+                                                    const CountsWithoutHolder& counts) {
+  std::vector<boot_rule::Notice> notices;
+  for (const move_notice::Notice& notice : PF_TRY(move_notice::of_vm(socket, vm))) {
+    const bool has_holder = may_be_present(socket, notice.holder);
+    notices.push_back({.move = notice.move,
+                       .holder = notice.holder,
+                       .process = notice.vmm,
+                       .is_handed_over = notice.is_handed_over,
+                       .has_ended = notice.has_ended,
+                       .has_holder = has_holder,
+                       .vmm_lives = has_holder && notice.vmm_lives(),
+                       .counts_without_holder = !has_holder && counts(notice.move)});
+  }
+  return notices;
+}
+
+}  // namespace
+
+Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts) {
+  if (!boot.may_have_begun) PF_TRY(reboot_notice::check_none(boot.socket));
+  const std::vector notices = PF_TRY(read_notices(boot.socket, boot.vm, counts));
+  return boot_rule::check_notices(boot.for_rule(), notices);
+}
+
+Result<> look_before_calling(const Boot& boot) {
+  for (Instant deadline = now() + kEndingTime;; std::this_thread::sleep_for(2ms)) {
+    Result<> may_boot = check_own_boot(boot, /*was_admitted=*/true);
+    if (may_boot || may_boot.error().kind != kPending || now() >= deadline) return may_boot;
+  }
+}
+
+Result<std::optional<Departure>> find_departure(const Boot& boot) {
+  return departure_record::read(departure_record::folder_beside(boot.socket), boot.vm);
+}
+
+Result<> check_needs_no_agent(const Boot& boot) {
+  return boot_rule::check_departure(boot.for_rule(), PF_TRY(find_departure(boot)), nullptr);
+}
+
+Result<> check_own_boot(const Boot& boot, bool was_admitted) {
+  PF_TRY(check_may_boot(boot, [&](const std::string&) { return !was_admitted; }));
+  return was_admitted ? Result<>() : check_needs_no_agent(boot);
+}
+
+Result<> check_not_handed_over(const std::filesystem::path& socket, const std::string& vm) {
+  const std::vector notices = PF_TRY(read_notices(socket, vm, [](auto&) { return false; }));
+  return boot_rule::check_not_handed_over(vm, notices);
+}
+
+}  // namespace pageferry::vmm
