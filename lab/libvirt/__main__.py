@@ -30,6 +30,7 @@ def _parser():
     option("--changes", default="", metavar="REGEX", help="the same for changes; `none` for none")
     option("--go-on", action="store_true", help="after a failure, go on with fresh hosts")
     option("--memory", choices=["huge", "small"], default="huge", help="the guest's pages [huge]")
+    option("--vcpus", type=int, default=2, metavar="N", help="of the guest [2]")
     option("--native", action="store_true", help="the same with QEMU's own migration")
     option("--keep-logs", metavar="DIR", help="copy all logs there")
 

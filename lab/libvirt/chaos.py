@@ -41,9 +41,11 @@ class _Gone(Exception):
 class Chaos:
     """Two hosts and a domain, for the length of a `with`. `tally` counts what the verdicts say."""
 
-    def __init__(self, memory="huge", native=False, keep_logs=None, is_patient=False, tally=None):
+    def __init__(
+        self, memory="huge", native=False, keep_logs=None, is_patient=False, tally=None, vcpus=2
+    ):
         self._memory, self._native, self._keep_logs = memory, native, keep_logs
-        self._is_patient = is_patient
+        self._is_patient, self._vcpus = is_patient, vcpus
         self.tally = collections.Counter() if tally is None else tally
 
     def __enter__(self):
@@ -59,7 +61,9 @@ class Chaos:
                 log = rig.directory / f"{host.name}-qmp.log"
                 stack.callback(lambda h=host, log=log: log.write_text("\n".join(h.dialogue())))
             options = dict(memory=self._memory, emulator=NATIVE if self._native else EMULATOR)
-            self.domain = LoadedDomain(cloud, load_mib=48, churn_mib=16, **options)
+            self.domain = LoadedDomain(
+                cloud, load_mib=48, churn_mib=16, vcpus=self._vcpus, **options
+            )
             self.domain.fields["on_reboot"] = "restart"
             if self.domain.memory == "huge":  # For the intruder.
                 rig.reserve(2 * MiB, self.domain.fields["mib"] * MiB)
@@ -130,13 +134,22 @@ def draw_tries(seed, only="", changes=""):
 
 
 def run(
-    moves, seed, only, memory, native, keep_logs, is_patient=False, changes="none", go_on=False
+    moves,
+    seed,
+    only,
+    memory,
+    native,
+    keep_logs,
+    is_patient=False,
+    changes="none",
+    go_on=False,
+    vcpus=2,
 ):
     tries, tally = draw_tries(seed, only, changes), collections.Counter()
     for number in itertools.count(1):
         logs = keep_logs and f"{keep_logs}/{number}" if go_on else keep_logs
         try:
-            with Chaos(memory, native, logs, is_patient, tally) as chaos:
+            with Chaos(memory, native, logs, is_patient, tally, vcpus) as chaos:
                 chaos.shuttle(tries, moves)
                 if not native:
                     hosts = sorted(chaos.hosts, key=lambda host: not host.qemu(chaos.domain.name))
