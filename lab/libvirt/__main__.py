@@ -6,7 +6,7 @@ from rig import run_tool
 from rig.tool import add_settings_option
 from rig.units import parse_size
 
-from . import bench, chaos, demo
+from . import bench, chaos, demo, gap
 
 
 def _parser():
@@ -43,12 +43,19 @@ def _parser():
     option("--mover", action="append", choices=bench.MOVERS, help="may be repeated [both]")
     option("--runs", type=int, default=3, metavar="N", help="of each [3]")
     option("--give-up", type=float, default=90, metavar="S", help="on a move after so long [90]")
+    option(
+        "--postgresql",
+        action="store_true",
+        help="time its client's longest gap instead; takes only --runs",
+    )
     option("--report", dest="report_file", metavar="FILE", help="write all figures there, as JSON")
     return parser
 
 
 def main():
     options = vars(_parser().parse_args())
+    if options.pop("postgresql", False):
+        return gap.run(options["runs"])
     return options.pop("run")(**options)
 
 
