@@ -32,11 +32,11 @@ class LinkSchedulerTest : public testing::Test {
   Duration longest_queue_{};
 };
 
-TEST_F(LinkSchedulerTest, FillsTheLinkWithBulkWithoutPassingTheBoundByMoreThanTheGateHoldsBack) {
+TEST_F(LinkSchedulerTest, FillsTheLinkWithBulkWithoutPassingTheBound) {
   auto wins =
       contend({bid_of(1, 8, kPrecopy), bid_of(1, 9, kPrecopy), bid_of(2, 8, kPrecopy)}, 100ms);
   EXPECT_GT((wins[0] + wins[1] + wins[2]) * kChunkBytes, 0.99 * kRate.bytes_in(100ms));
-  EXPECT_LE(kRate.bytes_in(longest_queue_ - kGatedLead), kBound);
+  EXPECT_LE(kRate.bytes_in(longest_queue_), kBound);
   EXPECT_NEAR(wins[0] + wins[1], wins[2], 3) << "more lanes are no claim to more of the link";
 }
 
