@@ -7,6 +7,7 @@
 #include "agent/dry_run/dry_run.h"
 #include "agent/host/resources/headroom.h"
 #include "agent/libvirt/domains.h"
+#include "agent/migration/steering.h"
 #include "agent/requests.h"
 #include "base/move_id.h"
 #include "core/ownership/staleness.h"
@@ -106,9 +107,32 @@ Result<> Dispatcher::begin_for_manager(const Vm& vm, const vmm::Steer& orders) {
   record.id = tie_to_vmm(record.id, vm->presence_id());
   record.ticket = PF_TRY(host_.ticket_of(*vm, record));
   record.request = orders.request;
+  if (record.verify == 0 && takes_turn_to_verify(vm, orders)) record.verify = 1;
   record.cap = Cap::without_postcopy(orders.has(PAGEFERRY_ALLOW_THROTTLE));
   PF_TRY(begin_outgoing(vm, record))->steer(orders);
   return {};
+}
+
+// Comparing comes after the pause, and a move that has no time for it there would never end.
+bool Dispatcher::takes_turn_to_verify(const Vm& vm, const vmm::Steer& orders) {
+  const Config::Libvirt& config = host_.config.libvirt;
+  if (config.verify_one_in == 0) return false;
+  uint64_t bytes = 0;
+  for (const RegionShape& region : vm->memory().shapes()) bytes += region.bytes;
+  Duration needed = 2 * host_.settings().comparing.time_for(bytes);
+  bool may_use_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY) && !config.postcopy_command.empty();
+  bool has_time = needed <= terms_of(orders).max_downtime ||
+                  (may_use_postcopy && needed <= config.max_postcopy.value_or(needed));
+  return moves_until_verifying_.with([&](unsigned& left) {
+    if (left > 0) {
+      --left;
+      return false;
+    }
+    if (has_time) left = config.verify_one_in - 1;
+    if (!has_time)
+      log::warn("a move goes unverified, for want of postcopy or downtime", {{"vm", vm->name()}});
+    return has_time;
+  });
 }
 
 Result<std::shared_ptr<Migration>> Dispatcher::begin_outgoing(const Vm& vm, const Record& record) {

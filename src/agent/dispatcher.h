@@ -23,6 +23,7 @@ class Dispatcher {
 
  private:
   Result<> begin_for_manager(const Vm& vm, const vmm::Steer& orders);
+  bool takes_turn_to_verify(const Vm& vm, const vmm::Steer& orders);
   Result<std::shared_ptr<Migration>> begin_outgoing(const Vm& vm, const Record& record);
   Result<> check_is_not_left_paused(const Vm& vm);
   MigrationId previous_if_cancelled(const Vm& vm);
@@ -31,6 +32,7 @@ class Dispatcher {
   Roster& roster_;
   Door& door_;
   Listing& listing_;
+  Synchronized<unsigned> moves_until_verifying_;
 };
 
 }  // namespace pageferry

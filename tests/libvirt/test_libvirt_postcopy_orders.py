@@ -1,5 +1,6 @@
 """Postcopy begins at the agent's moment, and by the manager's order alone."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -11,7 +12,7 @@ from rig import wait_until
 from rig.process import Process
 from support.fleets import happens
 from support.known import known_issue, the_known_issue
-from support.libvirt.basics import A_MINUTE_MS, CRAWL, booted
+from support.libvirt.basics import A_MINUTE_MS, CRAWL, booted, moved
 from support.libvirt.domain_fates import MIGRATE, moving_by
 from support.libvirt.postcopy_orders import ORDER, was_ordered
 from support.libvirt_fleets import join_a_fleet
@@ -292,3 +293,48 @@ def test_a_unit_that_fails_gives_its_own_reason_and_never_an_earlier_one(tmp_pat
         ls /run/pageferry-libvirt"""
     said = subprocess.check_output(["unshare", "--mount", "sh", "-c", steps], text=True)
     assert said.splitlines() == ["no route", "1", "Access denied", "1", "0"]
+
+
+def test_a_hosts_cap_slows_the_guest_and_holds_the_order_back_until_an_operator_gives_it(cloud):
+    config = {"libvirt.postcopy_command": ORDER, "libvirt.max_postcopy": "1us"}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    domain = booted(cloud)
+    move = outrunning(domain, alpha, beta, "--postcopy")
+    move.await_progress()
+    held = alpha.agent.wait("db1", lambda now: now.throttle.active and now.postcopy_note)
+    assert "would outlast libvirt.max_postcopy" in held.postcopy_note
+    alpha.agent.cli("postcopy", "db1")
+    move.succeed()
+    domain.audit()
+
+
+def test_a_hosts_cap_that_is_met_slows_nothing(cloud):
+    config = {"libvirt.postcopy_command": ORDER, "libvirt.max_postcopy": "1h"}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    outrunning(booted(cloud), alpha, beta, "--postcopy").succeed()
+    assert was_ordered(alpha) and not alpha.agent.wait("db1").throttle.throttled_s
+
+
+def test_a_host_verifies_one_move_in_so_many_of_those_that_can_be(cloud):
+    config = {"libvirt.postcopy_command": ORDER, "libvirt.verify_one_in": 2}
+    alpha, beta = cloud.hosts("alpha", "beta", config=config)
+    domain = booted(cloud)
+
+    def missed_blocks(source):
+        source.agent.wait("db1")
+        return json.loads(source.agent.cli("status", "db1", "--json").stdout).get("missed_blocks")
+
+    # Comparing would never fit this downtime, so the next move has its turn.
+    move = outrunning(domain, alpha, beta)
+    move.await_progress()
+    move.abort()
+    move.fail()
+    assert "goes unverified" in alpha.agent.log.read_text()
+    outrunning(domain, alpha, beta, "--postcopy").succeed()
+    assert int(missed_blocks(alpha)) == 0
+
+    moved(domain, beta, alpha)
+    assert int(missed_blocks(beta)) == 0
+    moved(domain, alpha, beta)
+    assert missed_blocks(alpha) is None
+    domain.audit()

@@ -117,6 +117,16 @@ struct Config {
     // behind that manager's back has run a VM twice. Set it wherever moves permit postcopy. See
     // journal/decisions/postcopy-by-the-managers-order.md.
     std::vector<std::string> postcopy_command;
+    // The command is not run while postcopy would take longer, and the guest is slowed meanwhile.
+    // That gains what a cap does for other VMs, and is off for the same reason: see
+    // MigrateRequest.postcopy_cap. Set it if guests' queries matter more than their heaviest
+    // writers. See journal/decisions/settings-for-domains.md.
+    std::optional<Duration> max_postcopy;
+    // One move in so many is made as with --verify, and 0 is none. That finds a dirty log which
+    // misses writes. It is off because such a move has a postcopy as long as it takes to hash the
+    // VM, which was not measured by itself. Set it when a QEMU, a kernel or a device is new to the
+    // fleet. See journal/decisions/settings-for-domains.md.
+    unsigned verify_one_in = 0;
   } libvirt;
 
   struct Threads {

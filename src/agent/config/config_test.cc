@@ -61,6 +61,7 @@ TEST(Config, AMistakeNamesTheFileTheLineAndTheKey) {
       {"local.vm_owners = ['db:no such user']", "local.vm_owners: must list VMs with a user"},
       {"local.vmm_users = [-1]", "local.vmm_users: entry 1"},
       {"launcher.command = 'vmm'", "launcher.command: must be a list"},
+      {"libvirt.max_postcopy = '2s'", "libvirt.max_postcopy: needs libvirt.postcopy_command"},
       {"threads.cpus = '3-1'", "threads.cpus: must be"},
       {"threads.cpus = '0-99999'", "threads.cpus: must be"},
       {"threads.realtime = 1", "threads.realtime: must be true or false"},

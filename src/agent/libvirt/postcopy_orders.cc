@@ -110,7 +110,9 @@ std::string PostcopyOrders::note_for(const v1::Migration& move) {
   const std::string& last_result = order->second.last_result;
   const std::shared_ptr<Run>& run = order->second.run;
   if (!last_result.empty()) return last_result + "; precopy goes on";
-  if (!run) return "";
+  const bool is_over_cap = move.has_postcopy_cap() && !is_asked_for(move) &&
+                           move.postcopy_forecast_s() > move.postcopy_cap().max_postcopy_s();
+  if (!run) return is_over_cap ? "it would outlast libvirt.max_postcopy; precopy goes on" : "";
   return fmt::format("libvirt.postcopy_command has been running for {}; precopy goes on",
                      format_duration(now() - run->began));
 }
