@@ -120,7 +120,7 @@ bool Dispatcher::takes_turn_to_verify(const Vm& vm, const vmm::Steer& orders) {
   uint64_t bytes = 0;
   for (const RegionShape& region : vm->memory().shapes()) bytes += region.bytes;
   Duration needed = 2 * host_.settings().comparing.time_for(bytes);
-  bool may_use_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY) && !config.postcopy_command.empty();
+  bool may_use_postcopy = orders.has(PAGEFERRY_ALLOW_POSTCOPY) && config.can_order_postcopy();
   bool has_time = needed <= terms_of(orders).max_downtime ||
                   (may_use_postcopy && needed <= config.max_postcopy.value_or(needed));
   return moves_until_verifying_.with([&](unsigned& left) {

@@ -127,6 +127,13 @@ struct Config {
     // VM, which was not measured by itself. Set it when a QEMU, a kernel or a device is new to the
     // fleet. See journal/decisions/settings-for-domains.md.
     unsigned verify_one_in = 0;
+    // With "nova", an unset postcopy_command has the planners ask Nova, and domains arrive unless
+    // the host has been granted a reboot. There is no gain in speed to measure. It is off because a
+    // cordon then holds only if the planners disable the host in Nova. Set it if they have
+    // nova.credential. See journal/decisions/draining-through-nova.md.
+    std::string manager = "none";
+
+    bool can_order_postcopy() const { return !postcopy_command.empty() || manager == "nova"; }
   } libvirt;
 
   struct Threads {
