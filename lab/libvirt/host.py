@@ -154,7 +154,7 @@ class LibvirtHost:
 
     @property
     def cleartext_for_unsupported(self):
-        """The lab's hosts have this file, so that private memory and --parallel need no TLS."""
+        """The lab's hosts have this file, so that private memory moves even without agents."""
         return self.folder / "etc/pageferry/allow-cleartext-unsupported"
 
     def allow_cleartext_fallback(self):

@@ -48,7 +48,7 @@ class Suspended:
             self.here.virsh("resume", "db1")
 
 
-@pytest.mark.parametrize("how", ["restore", "parallel"])
+@pytest.mark.parametrize("how", ["restore", "compressed"])
 def test_a_suspended_domain_is_stale_after_a_later_boot(rig, how):
     (vm := Suspended(rig)).carry(how)
     vm.make_stale()
@@ -57,7 +57,7 @@ def test_a_suspended_domain_is_stale_after_a_later_boot(rig, how):
 @pytest.mark.parametrize("libvirt", [9, 11])
 def test_without_one_it_resumes(request, rig, libvirt):
     vm = Suspended(rig, request.getfixturevalue("cloud") if libvirt == 11 else None)
-    for how in "restore", "parallel":
+    for how in "restore", "compressed":
         vm.carry(how)
     vm.here.virsh("resume", "db1")
     vm.carry("tunnelled")  # It comes by a descriptor, as a restore does, while its source runs.
@@ -80,7 +80,7 @@ def test_so_it_does_after_moves_to_and_from_the_last_release(rig, programs):
     here.virsh("resume", "db1")
 
 
-@pytest.mark.parametrize("how", ["restore", "parallel"])
+@pytest.mark.parametrize("how", ["restore", "compressed"])
 def test_a_stale_domain_stays_so(rig, how):
     (vm := Suspended(rig)).make_stale()
     with pytest.raises((VirshError, RigError), match="this copy is stale"):

@@ -42,3 +42,4 @@ def test_a_postcopy_that_was_cut_is_resumed_though_its_source_is_stale(rig):
         wait_until(lambda: "postcopy-paused" in move.dialogue(host), "QEMU to notice")
     Move(domain, alpha, beta, *flags, "--postcopy-resume", "--postcopy-bandwidth", 10000).succeed()
     assert beta.state("db1") == "running (migrated)"
+    assert "has a key from the agents" in beta.domain_log("db1")
