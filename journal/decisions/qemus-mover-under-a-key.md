@@ -19,6 +19,4 @@ In an operator's trial on Nova and Ceph that was every ordinary flavour, vhost-u
 
 **`--parallel`** only tunes QEMU's own stream, so pageferry now carries it. Any connection to the port makes such a destination yield to QEMU's stream, as any connection would spoil QEMU's own. That costs the move, and exposes nothing.
 
-**vhost-user** goes this way too. pageferry would have to hold each backend's rings until every page is placed, and that was not built.
-
 **Tests.** `test_each_kind_still_moves_once_its_hosts_are_adopted` and its neighbours, with a wiretap, on libvirt 9.0 and 11.3. `StreamKey.*` has the orders of events.

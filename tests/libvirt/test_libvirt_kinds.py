@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import pytest
 from libvirt import EMULATOR, NATIVE, Cloud
@@ -29,8 +30,8 @@ KINDS = {
     "compressed": Kind("pageferry", flags="--compressed", mover="qemu"),
     "checkpoint": Kind("pageferry", has_local_disk=True, has_checkpoint=True, mover="qemu"),
     "megasas": Kind("postcopy_only", "megasas", devices=kinds.MEGASAS, mover="qemu"),
-    "on-a-file": ON_A_FILE,
-    "vhost-user": Kind("qemu", "vhost-user", devices=kinds.VHOST_USER, flags="--parallel"),
+    "on-a-file": replace(ON_A_FILE, flags="--parallel"),
+    "vhost-user": Kind("pageferry", devices=kinds.VHOST_USER),
     "lsi": Kind("cannot_move", "controller is busy", backing="", devices=kinds.ON_LSI),
 }
 

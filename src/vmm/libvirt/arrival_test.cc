@@ -224,6 +224,19 @@ TEST_F(Arriving, AStreamFromTheSourceGoesToQemuWithThePostcopyThatWasKeptBack) {
   EXPECT_TRUE(is_adopted);
 }
 
+TEST_F(Arriving, WithVhostUserTheGuestRunsOnlyOnceEveryPageIsPlaced) {
+  uses_vhost_user = true;
+  listen();
+  agent_says(PAGEFERRY_PHASE_OFFERED);
+  command("cont");
+  agent_says(PAGEFERRY_PHASE_HANDED_OVER);
+  dialogue.handle_resumed();
+  wait(1min);
+  EXPECT_THAT(to_qemu, IsEmpty());
+  agent_says(PAGEFERRY_PHASE_COMPLETED);
+  EXPECT_THAT(to_qemu, ElementsAre("cont"));
+}
+
 TEST_F(Arriving, AStreamIsIgnoredOnceTheAgentHasBegun) {
   listen();
   agent_says(PAGEFERRY_PHASE_COPYING);

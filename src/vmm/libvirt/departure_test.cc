@@ -216,6 +216,14 @@ TEST_F(Leaving, PostcopyIsOnlyAllowedUntilLibvirtStartsIt) {
   EXPECT_EQ(to_libvirt.back(), "completed");
 }
 
+TEST_F(Leaving, WithVhostUserTheOrderOfPostcopySlowsTheGuestInstead) {
+  uses_vhost_user = true;
+  run_to_precopy({"postcopy-ram"});
+  EXPECT_EQ(orders.flags, 0);
+  command("migrate-start-postcopy");
+  EXPECT_EQ(orders.flags, PAGEFERRY_ALLOW_THROTTLE);
+}
+
 TEST_F(Leaving, LibvirtHearsOfPostcopyOnlyWhenTheVmCannotComeBack) {
   progress.figures.remaining_bytes = 5;
   run_to_precopy({"postcopy-ram"});

@@ -85,6 +85,9 @@ class Domain {
   virtual Result<> check_definition() = 0;
   // Whether the emulator has shared memory that the definition has private.
   virtual bool has_shared_private_memory() = 0;
+  // As of the latest review(), prepare_to_leave() or await_vm(). Such a backend cannot wait for a
+  // page.
+  virtual bool has_vhost_user() = 0;
   // Fails if QEMU's own migration might crash the domain or spoil a disk.
   virtual Result<> check_hazards() = 0;
   // Begins those checks and the ones of prepare_to_leave() that change nothing, without waiting.

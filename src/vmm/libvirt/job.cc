@@ -42,7 +42,8 @@ void Job::end(bool yields) {
 // nobody on the network has a say in.
 Permission permission_for(Domain& domain, const Preferences& preferences) {
   const bool is_supported = preferences.check_flags() && !preferences.is_parallel() &&
-                            !domain.has_shared_private_memory() && domain.check_definition();
+                            !domain.has_shared_private_memory() && !domain.has_vhost_user() &&
+                            domain.check_definition();
   return {.is_given = domain.may_fall_back_in_the_clear() ||
                       (!is_supported && domain.may_send_unsupported_in_the_clear()),
           .file = is_supported ? kPermissionFile : kUnsupportedPermissionFile};

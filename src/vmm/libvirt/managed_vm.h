@@ -35,6 +35,7 @@ class ManagedVm final : private qemu::Manager {
   void await_settings();
   Result<> check_definition();
   Result<> check_hazards();
+  bool has_vhost_user() const { return has_vhost_user_; }
   bool review();
   Result<uint64_t> prepare_to_leave(bool needs_no_log);
   bool forbid_pause();
@@ -71,6 +72,9 @@ class ManagedVm final : private qemu::Manager {
   Result<> check_movable();
   Result<> find_hazards();
   Review judge();
+  // These two need the machine.
+  Result<> look_for_vhost_user();
+  vmm::Verdict judge_log(qemu::Machine& machine) const;
   bool refuses_definition() const { return adapter_ && adapter_->machine.refuses_definition(); }
   std::optional<uint64_t> unfinished_request();
 
@@ -89,6 +93,7 @@ class ManagedVm final : private qemu::Manager {
   Synchronized<pageferry_vm*> leaving_vm_;  // For QEMU's main thread.
 
   std::atomic<bool> may_take_ = false;
+  std::atomic<bool> has_vhost_user_ = false;
   const EventFd bell_;
   CheckedMutex mutex_;
   uint64_t requests_ PF_GUARDED_BY(mutex_) = 0;

@@ -70,6 +70,7 @@ class Proxy final : private Domain {
   void drop_key(KeyUse use) override { key_for(use).drop(); }
   Result<> check_definition() override { return vm_.check_definition(); }
   bool has_shared_private_memory() override { return has_shared_memory_; }
+  bool has_vhost_user() override { return vm_.has_vhost_user(); }
   Result<> check_hazards() override { return vm_.check_hazards(); }
   bool review() override { return vm_.review(); }
   bool may_fall_back_in_the_clear() override { return ::access(kPermissionFile, F_OK) == 0; }

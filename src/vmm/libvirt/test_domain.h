@@ -73,6 +73,7 @@ class TestDomain : private Domain {
   std::optional<std::string> peer = "10.0.0.2";
   Result<> definition;
   Result<> hazards;
+  bool uses_vhost_user = false;
   bool gives_stream_key = false;
   bool is_permitted_if_unsupported = true;
   bool is_permitted = false;
@@ -149,6 +150,7 @@ class TestDomain : private Domain {
   void drop_key(KeyUse use) override { calls_for(use).emplace_back("drop"); }
   Result<> check_definition() override { return definition; }
   bool has_shared_private_memory() override { return false; }
+  bool has_vhost_user() override { return uses_vhost_user; }
   Result<> check_hazards() override { return hazards; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }
   bool may_send_unsupported_in_the_clear() override { return is_permitted_if_unsupported; }

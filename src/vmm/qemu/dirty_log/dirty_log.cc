@@ -90,7 +90,10 @@ Result<> DirtyLog::look_for_other_writers() {
     ours.push_back(
         {.bytes = region.length, .offset = region.offset, .file = {file.st_dev, file.st_ino}});
   }
-  return check_no_other_writers(std::move(ours));
+  Result<> alone = check_no_other_writers(ours);
+  // A backend logs its writes for QEMU.
+  if (alone || !PF_TRY(has_vhost_user(monitor_))) return alone;
+  return check_no_other_writers(std::move(ours), socket_peers());
 }
 
 Result<> DirtyLog::turn_on() {

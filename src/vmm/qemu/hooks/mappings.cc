@@ -1,5 +1,6 @@
 #include "vmm/qemu/hooks/mappings.h"
 
+#include <sys/socket.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -23,13 +24,14 @@ namespace {
 constexpr Duration kPatienceForProcess = 2s;
 constexpr unsigned kMostSearchers = 4;
 
-std::vector<fs::path> other_processes() {
+std::vector<fs::path> other_processes(const std::set<pid_t>& excused) {
   std::vector<fs::path> processes;
   std::error_code error;
   const fs::path self = fs::read_symlink("/proc/self", error);
   for (fs::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
     const std::string pid = entry->path().filename();
-    if (!self.empty() && pid != self && pid.find_first_not_of("0123456789") == std::string::npos)
+    if (!self.empty() && pid != self && pid.find_first_not_of("0123456789") == std::string::npos &&
+        !excused.contains(std::stoi(pid)))
       processes.push_back(entry->path());
   }
   return processes;
@@ -38,7 +40,8 @@ std::vector<fs::path> other_processes() {
 // A search of other processes for a writer of our files. Any thread may use it.
 class Search {
  public:
-  explicit Search(std::vector<MapsEntry> ours) : ours_(std::move(ours)) {}
+  Search(std::vector<MapsEntry> ours, const std::set<pid_t>& excused)
+      : ours_(std::move(ours)), processes_(other_processes(excused)) {}
 
   bool has_more() const { return next_ < processes_.size() && writer_ == nullptr; }
 
@@ -77,7 +80,7 @@ class Search {
   }
 
   const std::vector<MapsEntry> ours_;
-  const std::vector<fs::path> processes_ = other_processes();
+  const std::vector<fs::path> processes_;
   std::atomic<size_t> next_ = 0;
   std::atomic<size_t> done_ = 0;
   std::atomic<const fs::path*> writer_ = nullptr;
@@ -107,9 +110,23 @@ std::vector<MapsEntry> shared_mappings_of(const fs::path& process) {
   return entries;
 }
 
-Result<> check_no_other_writers(std::vector<MapsEntry> ours) {
+std::set<pid_t> socket_peers() {
+  std::set<pid_t> peers;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    if (::getsockopt(std::stoi(entry->path().filename()), SOL_SOCKET, SO_PEERCRED, &peer, &size) ==
+        0)
+      peers.insert(peer.pid);
+  }
+  return peers;
+}
+
+Result<> check_no_other_writers(std::vector<MapsEntry> ours, const std::set<pid_t>& excused) {
   constinit static std::atomic<unsigned> searchers = 0;  // Also those of earlier searches.
-  auto search = std::make_shared<Search>(std::move(ours));
+  auto search = std::make_shared<Search>(std::move(ours), excused);
   // Each thread goes on until it is stuck at a process, and then the next takes the rest.
   while (search->has_more() && searchers < kMostSearchers) {
     ++searchers;

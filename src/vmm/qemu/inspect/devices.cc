@@ -39,6 +39,8 @@ constexpr std::string_view kKnownTypes[] = {
     "virtio-keyboard-device", "virtio-mmio", "virtio-mouse-device", "virtio-net-device",
     "virtio-rng-device", "virtio-scsi-device", "virtio-serial-device", "virtio-tablet-device",
     "virtserialport",
+    // Its backend keeps a log, or else QEMU refuses to migrate.
+    "vhost-user-blk",
 };
 
 // With all types that derive from them. What sits behind a "virtio-pci" is a device of its own.

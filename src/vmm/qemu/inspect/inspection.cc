@@ -14,9 +14,15 @@ using Error::Kind::kRefused;
 // They answer the guest while it stands still, and by no chardev that Channels could hold.
 constexpr std::string_view kCannotBeHeld[] = {"ccid-card-emulated", "u2f-passthru", "usb-host"};
 
+// A manager's move of such a card or disk is whole before the VM runs. See
+// journal/decisions/vhost-user.md.
+bool is_vhost_user(std::string_view type) {
+  return type == "vhost-user" || type.starts_with("vhost-user-blk");
+}
+
 Result<> check_children(Monitor& monitor, std::string_view path, bool managed) {
   for (const auto& [id, type] : PF_TRY(children_of(monitor, path))) {
-    if (managed && type.starts_with("virtio-balloon")) continue;
+    if (managed && (type.starts_with("virtio-balloon") || is_vhost_user(type))) continue;
     PF_TRY(check_type(type));
     if (type != "memory-backend-file") continue;
 
@@ -31,13 +37,14 @@ Result<> check_children(Monitor& monitor, std::string_view path, bool managed) {
   return {};
 }
 
-Result<> check_networks(Monitor& monitor) {
+Result<std::vector<std::string>> network_types(Monitor& monitor) {
   constexpr std::string_view kType = "type=";
+  std::vector<std::string> types;
   std::istringstream text(PF_TRY(monitor.human("info network")));
   for (std::string field; std::getline(text, field, ',');) {
-    if (field.starts_with(kType)) PF_TRY(check_type(field.substr(kType.size())));
+    if (field.starts_with(kType)) types.push_back(field.substr(kType.size()));
   }
-  return {};
+  return types;
 }
 
 Result<bool> has_scsi_devices(Monitor& monitor, const std::string& path) {
@@ -147,10 +154,20 @@ Result<> check_any_mover_is_safe(Monitor& monitor) {
   return check_no_jobs(monitor, /*managed=*/true);
 }
 
+Result<bool> has_vhost_user(Monitor& monitor) {
+  std::vector<std::string> types = PF_TRY(network_types(monitor));
+  for (const char* path : kDevicePaths) {
+    for (const Child& device : PF_TRY(children_of(monitor, path))) types.push_back(device.type);
+  }
+  return std::ranges::any_of(types, is_vhost_user);
+}
+
 Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed) {
   PF_TRY(check_children(monitor, "/objects", managed));
   for (const char* path : kDevicePaths) PF_TRY(check_children(monitor, path, managed));
-  PF_TRY(check_networks(monitor));
+  for (const std::string& type : PF_TRY(network_types(monitor))) {
+    if (!managed || !is_vhost_user(type)) PF_TRY(check_type(type));
+  }
   return list_backends(monitor, managed);
 }
 

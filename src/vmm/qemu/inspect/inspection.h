@@ -48,9 +48,12 @@ Result<> check_can_be_saved(Monitor& monitor);
 // Refuses a manager's machine that QEMU's own migration might harm, too.
 Result<> check_any_mover_is_safe(Monitor& monitor);
 
+// Whether another process serves a card or a disk, and so maps guest memory.
+Result<bool> has_vhost_user(Monitor& monitor);
+
 // Asks QEMU what it has built, and refuses a machine that cannot be moved safely. Returns the
 // backends sorted by id, so that the order of two hosts' command lines does not matter. A balloon
-// is allowed only under a manager, which holds off discards during a move.
+// is allowed only under a manager, which holds off discards during a move. So is vhost-user.
 Result<std::vector<Backend>> inspect(Monitor& monitor, bool managed);
 // The same, but it refuses only private memory.
 Result<std::vector<Backend>> list_backends(Monitor& monitor, bool managed);
