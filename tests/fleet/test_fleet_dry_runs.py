@@ -5,6 +5,7 @@ from libvirt import Cloud
 from rig import wait_until
 from support.libvirt.basics import booted
 from support.libvirt.dimms import PRIVATE_DIMM, paused, with_slots
+from support.libvirt.kinds import ON_LSI, Kind, start
 from support.libvirt_fleets import join_a_fleet
 
 pytestmark = pytest.mark.heavy
@@ -25,9 +26,12 @@ def test_a_dry_run_promises_no_domain_that_pageferry_refuses(rig):
     dimm.write_text(PRIVATE_DIMM)
     with paused(alpha):
         alpha.virsh("attach-device", "db1", dimm)
-    assert await_rehearsal(["beta", "is private", "--tls"]).returncode == 13
-    refused = alpha.agent.cli("migrate", "db1", "--to", "beta")
-    assert refused.returncode == 10 and "is private" in refused.stdout
+    assert await_rehearsal(["beta", "QEMU's own", "is private"]).returncode == 0
+
+    start(cloud, alpha, "db2", Kind("cannot_move", devices=ON_LSI))
+    assert await_rehearsal(["db2", "controller is busy", "--tls"]).returncode == 13
+    refused = alpha.agent.cli("migrate", "db2", "--to", "beta")
+    assert refused.returncode == 10 and "controller is busy" in refused.stdout
 
 
 def test_a_dry_run_only_says_that_a_domain_would_be_tried(rig):
