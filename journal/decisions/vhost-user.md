@@ -19,4 +19,12 @@
 
 **What it rests on.** A backend whose log misses a write corrupts the guest under either mover. `libvirt.verify_one_in` finds that, and only pageferry has it.
 
-**Evidence.** TRIAL
+## Evidence
+Both had the lab's Linux guest of 256 MiB, under TCG with QEMU 7.2 and libvirt 9.0, on crowded cores.
+
+| backend | traffic | moves | result |
+| --- | --- | --- | --- |
+| qemu-storage-daemon | The guest reads its disk into memory, and checks what it reads | 2 in each run of [the test](../../tests/libvirt/test_libvirt_vhost_user.py), both verified | No block missed |
+| OVS-DPDK 3.1, in [one trial](vhost-user.patch) | A client of Redis, and 47,000 UDP packets of 1,360 bytes | 8, of which 4 were verified | No block missed, and all 8 audits were clean |
+
+**Not tried:** KVM, several queues, packed rings, and a backend that restarts in mid-move. The trial's guest ran without MSI-X: with it, QEMU 7.2 under TCG crashes as the card starts, also without pageferry.
