@@ -109,4 +109,7 @@ def test_a_move_by_qemu_itself_is_listed_as_it_was(rig, file):
     (host := rig.host("a", start=False)).config["state_dir"].mkdir()
     shutil.copy(file, host.config["state_dir"])
     host.start()
-    assert_holds(json.loads(listing(host)), json.loads(file.with_name("attempts.json").read_text()))
+    then = json.loads(file.with_name("attempts.json").read_text())
+    for move in then["migrations"]:
+        move.pop("started_steady_ms", None)  # It holds only until the host reboots.
+    assert_holds(json.loads(listing(host)), then)
