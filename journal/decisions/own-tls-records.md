@@ -4,7 +4,7 @@
 cycles a byte, besides those copies ([the stages](../measurements/roofline.md)).
 
 **Choice.** OpenSSL shakes hands, and a `RecordLayer` then seals and opens standard TLS 1.3 records with intel-ipsec-mb. Sends are larger where BBR is not used.
-The layer may stay only if it saves 15% of a whole move's CPU time. [It saves 16%](../measurements/against-the-release.md#our-own-tls-records) of busy-2m's.
+The layer may stay only if it saves 15% of a whole move's CPU time. [It saves 16%](../measurements/against-the-release.md#our-own-tls-records) of busy-2m's, and [16 to 18%](cycles-at-a-hundred-gbit.md#the-cipher-and-our-own-records) against OpenSSL 3.5.
 [records-by-openssl.patch](records-by-openssl.patch) switches it off, and brings back [the provider](tls-streams.md) that it replaced.
 Build a checkout with that patch, and run `./dev trial roofline --only first-pass --against CHECKOUT`.
 
@@ -54,7 +54,7 @@ The machine has VAES, but was crowded, and its host took up to half of its time.
 - **BBR stays the first choice.** We expected cubic to be far cheaper, as it is in sends of 256 KiB. With the sends that suit each, it saves about a tenth, and a lossy link makes it many times slower.
 - **Streaming stores are not merged.** They took 2 to 10% off the receiver here, but the prototype too had seen a gain only in small programs, and none in a whole move.
   Whole moves on this machine varied twofold. [streaming-stores.patch](streaming-stores.patch) turns them on with `XNT=1`. To ship, they should be kept to huge pages,
-  since patches and freshly zeroed small pages are in the cache.
+  since patches and freshly zeroed small pages are in the cache. [They were merged so later](cycles-at-a-hundred-gbit.md#small-changes).
 
 A whole first pass of 2 GiB on that machine took 6.09/3.98 cycles a byte with our records, and 6.69/4.42 with OpenSSL's: the middle of three runs in turn, at 8.4 and 7.8 Gbit (worst 6.5 and 7.1).
 **That saves only 9 and 10%.** The cycles saved are about those of the small program, but crowding made the whole cost twice what it does on a quiet machine. Two more attempts were lost to the host's stalls.
