@@ -12,9 +12,7 @@ from rig import RigError, wait_until
 from rig.units import MiB
 from support.bare_domains import firmware_only
 from support.counting import Counting
-from support.fence.locks import is_refused
 from support.fenced import end, loaded, refusal_of_a_boot, why_no_fence
-from support.known import known_issue, the_known_issue
 
 pytestmark = pytest.mark.heavy
 ATTRIBUTE = "user.pageferry.fence"
@@ -146,16 +144,17 @@ def test_a_domain_that_was_restored_paused_runs_only_once_that_can_be_marked(rig
         alpha.virsh("restore", saved)
 
 
-@known_issue("a state that is saved while the storage is full gets no entry in the mark")
-def test_a_domain_that_was_saved_on_full_storage_is_restored_only_once(rig, image):
+def test_a_domain_is_saved_only_once_its_state_can_be_marked(rig, image):
     cloud = Cloud(rig, qemu_user="root")
     alpha, _ = cloud.hosts("alpha", "beta")
     domain_on(cloud, image)
     neighbour = fill_the_storage_of(image)
-    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    with pytest.raises(VirshError, match="No space left"):
+        alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    assert alpha.state("db1").startswith("running")
     neighbour.unlink()
+    alpha.virsh("save", "db1", saved)
     alpha.virsh("restore", saved)
     alpha.virsh("destroy", "db1")
-    refused = is_refused(lambda: alpha.virsh("restore", saved))
-    with the_known_issue():
-        assert refused
+    with pytest.raises(VirshError, match="this copy is stale"):
+        alpha.virsh("restore", saved)

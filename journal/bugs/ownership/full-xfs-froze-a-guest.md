@@ -32,6 +32,9 @@ A restore is now refused while no mark that names a fresh saved state takes a wr
 
 **Found by the new test,** on any storage. A stream is named by the guest's stopped clock, so a domain that is restored paused gives its own streams the name of its file. If such a migration failed and the domain was resumed, the fence forgot that name as it does a snapshot's, and the file could be restored again. It now keeps it.
 
-**What is left.** A VMM other than QEMU still waits or is refused. A state that is *saved* while the storage is full gets no entry, and a mark refuses only a copy that it names.
+**A state that was *saved* on full storage** got no entry, and a mark refuses only a copy that it names. A test restored that file twice. Such a save is now refused before it begins, and the guest runs on. A migration still goes ahead: libvirt sets `pause-before-switchover` for each, and never for a save. A dump and a snapshot of memory look like a save, and are refused too.
+To name the state at its first restore instead would have refused each snapshot's second revert, and let the file run after a fresh boot.
+
+**What is left.** A VMM other than QEMU still waits or is refused.
 
 **Tests.** [test_fence_on_full_xfs.py](../../../tests/fence/test_fence_on_full_xfs.py), on a real XFS.

@@ -505,6 +505,22 @@ void Fence::note_stream(std::span<const std::byte> name) {
   unlock_unheld();
 }
 
+Result<> Fence::check_stream_is_named() {
+  ScopedLock lock(mutex_);
+  auto names_it = [this](const Place& place) PF_REQUIRES(mutex_) {
+    return !is_common_lock(place) && place.last_seen.find_fresh(vm_, stream_) != nullptr;
+  };
+  const auto full = std::ranges::find_if(places_, [this](const Place& place) {
+    return place.file->kind() == Kind::kImage && place.has_refused_write &&
+           place.last_seen != Mark();
+  });
+  if (full == places_.end() || std::ranges::any_of(places_, names_it)) return {};
+  return fail(
+      "the fence of {} cannot be used: {}. A saved state could then be restored twice. Free some "
+      "room on that storage, and try again",
+      name_, full->trouble);
+}
+
 void Fence::forget_stream() {
   ScopedLock lock(mutex_);
   const uint64_t digest = std::exchange(stream_, 0);

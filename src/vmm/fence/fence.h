@@ -87,6 +87,9 @@ class Fence {
   // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
   void note_stream(std::span<const std::byte> name);
   void forget_stream();
+  // For a stream that goes to a file, after note_stream(). It fails if an image's mark has had no
+  // room for the entry and no other has it, since nothing would ever make that file stale.
+  Result<> check_stream_is_named();
   // Makes this copy stale if the stream is that it came by. It does nothing after expect().
   Result<> follow_stream(std::span<const std::byte> name);
   // For a boot that keeps something of what it has read from its disks, such as a qcow2's tables.
@@ -163,7 +166,7 @@ class Fence {
     bool owes_run = false;  // The mark calls others fresh although this copy has run.
     // Until a restored copy has run: the digest of the saved state that the mark calls fresh.
     uint64_t save_to_outdate = 0;
-    bool has_refused_write = false;  // At the latest update().
+    bool has_refused_write = false;  // At the latest update(), though its storage works.
     bool is_lent = false;
     bool is_reserved = false;  // Or that has been tried.
     bool is_suspected = false;

@@ -65,7 +65,7 @@ Result<> Fence::update(Place& place, Purpose purpose,
   place.has_refused_write = false;
   if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
     Result<> written = place.file->write(mark);
-    place.has_refused_write = !written;
+    place.has_refused_write = !written && written.error().kind != kFailed;
     if (!written && matters && !may_go_without_room(place, purpose)) written.error().kind = kFailed;
     PF_TRY(written);
   }

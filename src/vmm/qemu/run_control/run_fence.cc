@@ -260,9 +260,12 @@ Result<> RunFence::admit_stream(bool is_at_end) {
   follow_disks();
   std::ignore = check_origin();
   PF_TRY(check_not_stale());
-  const int64_t name = is_at_end && link_.check() && !runs_() ? clock_() : 0;
+  // libvirt asks for that pause in each migration, and never in a save, which it begins stopped.
+  const bool is_save = link_.check() && !pauses_before_switchover_();
+  const int64_t name = (is_at_end || is_save) && link_.check() && !runs_() ? clock_() : 0;
   if (name == 0) return {};
   note_stream(std::as_bytes(std::span(&name, 1)));
+  if (is_save) PF_TRY(check_stream_is_named());
   return check_restore_can_be_marked();
 }
 

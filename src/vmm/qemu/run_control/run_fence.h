@@ -87,6 +87,7 @@ class RunFence final : public fence::Fence {
   void (*free_list_)(void* list) = link_("qlist_unref");
   int64_t (*clock_)() = link_("cpu_get_clock");
   bool (*runs_)() = link_("runstate_is_running");
+  bool (*pauses_before_switchover_)() = link_("migrate_pause_before_switchover");
   bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
   void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
   void (*prepare_to_stop_)() = link_("qemu_system_vmstop_request_prepare");
