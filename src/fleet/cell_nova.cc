@@ -75,6 +75,22 @@ bool has_told_of_a_move(const Host& host, const std::string& domain, Instant sin
          std::ranges::count(host.migrations, domain, &v1::Migration::vm) > 0;
 }
 
+// What an operator has to put right in Nova after that ending, if anything.
+std::string alarm_of(const Hosts& hosts, const Host& host, const NovaRecord::Move& move,
+                     const NovaEnding& ending) {
+  if (ending.is_in_error) {
+    return fmt::format("Nova has left {} in ERROR after its move from {}: {}", move.domain,
+                       host.name, ending.reason);
+  }
+  // So it is if the source's nova-compute dies at the end of a move.
+  if (ending.kind != kFailed || host.find(move.domain) != nullptr) return "";
+  for (const auto& [name, other] : hosts) {
+    if (other.find(move.domain) != nullptr)
+      return fmt::format("Nova still has {} on {}, but it is on {}", move.domain, host.name, name);
+  }
+  return "";
+}
+
 }  // namespace
 
 std::optional<NovaErrands> Cell::take_nova_errands() {
@@ -175,9 +191,7 @@ bool Cell::take_nova_ending(Host& host, NovaRecord::Move& move, const NovaEnding
     move.cleans_up_since = std::min(move.cleans_up_since, now_);
     if (now_ < move.cleans_up_since + kTimeToCleanUp) return false;
   }
-  if (ending.is_in_error) {
-    std::string why = fmt::format("Nova has left {} in ERROR after its move from {}: {}",
-                                  move.domain, host.name, ending.reason);
+  if (std::string why = alarm_of(hosts_, host, move, ending); !why.empty()) {
     news_.push_back(why);
     if (counts_moves()) tell_of_fate(why);
   }

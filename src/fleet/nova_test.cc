@@ -223,6 +223,19 @@ TEST_F(UnderNova, ARolloutPausesAtOnceForAnInstanceInError) {
   EXPECT_EQ(cell_->rollout().rollout().moves_completed(), 1);
 }
 
+TEST_F(UnderNova, ARolloutPausesAtOnceIfNovasRecordStaysBehind) {
+  add_instance("b", "third", 5);
+  elect();
+  start_rollout();
+  rounds(4);
+  domain_leaves("big");
+  add_vm("b", "big", 20);
+  pass();
+  endings_["big"] = {kFailed, "Nova has left it here"};
+  rounds();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("big on a, but it is on b"));
+}
+
 TEST_F(UnderNova, AMoveThatTheAgentTellsOfCountsOnce) {
   add_instance("b", "third", 5);
   elect();
