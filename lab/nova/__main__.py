@@ -39,9 +39,8 @@ def _choose_mover(site: Cloud, debs: Path, native: bool) -> None:
     if native:
         site.set_up("native")
     else:
-        site.start_cell(debs)
         with contextlib.redirect_stdout(None):
-            site.follow(1, 2)
+            site.adopt(debs)
     site.await_hosts()
 
 

@@ -113,8 +113,20 @@ class Chaos:
         owner.run("cd /sys/class/net; ip link set tap* master brq* up")
         self._check_guest(fault.reboots)
         self.tally["times Nova lost track"] += 1
+        if server[HOST] != owner.name and not self._native:
+            self._check_no_second_copy(self._site.hosts[server[HOST]])
         self.start_afresh()
         return verdict
+
+    def _check_no_second_copy(self, host: Host) -> None:
+        """A hard reboot is the usual remedy, and starts the instance where Nova has it."""
+        site, guest = self._site, self._guest
+        if refusal := site.nova(f"{site.path_of(guest)}/action", {"reboot": {"type": "HARD"}}):
+            raise RigError(f"Nova refuses a hard reboot: {refusal}")
+        wait_until(lambda: not site.server(guest)[TASK], "the hard reboot", SLOW_S, every=1)
+        if host.run("virsh list --name --state-running"):
+            raise RigError("a hard reboot has started a second copy")
+        self.tally["second copies refused"] += 1
 
     def _check_guest(self, has_rebooted: bool) -> None:
         if has_rebooted:

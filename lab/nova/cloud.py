@@ -29,6 +29,7 @@ HOST, TASK = "OS-EXT-SRV-ATTR:host", "OS-EXT-STS:task_state"
 DOMAIN = "OS-EXT-SRV-ATTR:instance_name"
 ENDINGS = ("completed", "error", "failed", "cancelled")
 SLOW_S = 5 * PATIENCE_S
+_LIST = ". ./openrc; openstack network list"
 _GUIDE = Path(__file__).parents[2] / "docs/openstack.md"
 
 Guest = LoadedDomain | PostgresDomain
@@ -84,7 +85,15 @@ class Cloud(Site):
         self.set_up("compute")
         self.control.run("bash /srv/lab/openstack.sh populate")
 
-    def start_cell(self, packages: Path) -> None:
+    def adopt(self, packages: Path) -> None:
+        """Follows the guide until Nova's moves run on pageferry."""
+        self._start_cell(packages)
+        self.follow(1, 2)
+        # After a restart, Debian 12's Neutron cannot list ports until it has listed something else.
+        wait_until(lambda: self.control.attempt(_LIST).returncode == 0, "Neutron", SLOW_S, every=1)
+        self.await_hosts()
+
+    def _start_cell(self, packages: Path) -> None:
         """Brings the hosts to where the guide begins."""
         ignore = shutil.ignore_patterns("source", "*dbgsym*", "*-dev_*")
         shutil.copytree(packages, self.storage / "debs", ignore=ignore)

@@ -141,9 +141,7 @@ def run(site: Cloud, packages: Path) -> None:
     for guest in demo.guests:
         demo.move_by_qemu(guest)
 
-    site.start_cell(packages)
-    site.follow(1, 2)
-    site.await_hosts()
+    site.adopt(packages)
     print("\nOne more move of QEMU's own brings each instance onto pageferry.")
     for guest in demo.guests:
         demo.move_by_qemu(guest)
