@@ -65,7 +65,7 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helper
   if (is_dry_run) return answer_dry_run(hello, peer);
 
   return door_.hold([&](Door::State door) -> std::optional<wire::Frame> {
-    if (Result<> open = door_.check_open_to(peer, door); !open) {
+    if (Result<> open = door_.check_open_to(peer, hello, door); !open) {
       return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
     }
     if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
@@ -106,7 +106,8 @@ std::optional<wire::Frame> Arrivals::rejoin(Greeted& greeted, const PeerChain& c
 void Arrivals::begin(Greeted greeted) {
   const std::string peer = greeted.connection->peer();
   auto migration = door_.hold([&](Door::State door) -> Result<std::shared_ptr<Migration>> {
-    PF_TRY(door_.check_open_to(peer, door));  // It may have closed since.
+    // It may have closed since.
+    PF_TRY(door_.check_open_to(peer, greeted.hello, door));
     return begin_incoming(greeted.hello, peer);
   });
   if (migration) {
@@ -140,7 +141,7 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
   if (!known) return reject(true, known.error().message);
   wire::Prospect prospect = *std::move(known);
   prospect.runs_vm = whereabouts::runs_here(host_, roster_, vm);
-  Result<> welcome = door_.check_open_to(peer, door_.state());
+  Result<> welcome = door_.check_open_to(peer, hello, door_.state());
   if (welcome) welcome = check_room_for(peer);
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());
   if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
@@ -148,7 +149,7 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
 }
 
 std::optional<wire::Frame> Arrivals::take_key(const wire::Hello& hello, const std::string& peer) {
-  if (Result<> open = door_.check_open_to(peer, door_.state()); !open)
+  if (Result<> open = door_.check_open_to(peer, hello, door_.state()); !open)
     return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
   return move_keys_.answer(hello);
 }

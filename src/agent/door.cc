@@ -19,11 +19,15 @@ bool Door::takes_vms_from(const std::string& peer) const {
   });
 }
 
-Result<> Door::check_open_to(const std::string& peer, State door) const {
+Result<> Door::check_open_to(const std::string& peer, const wire::Hello& hello, State door) const {
   if (!takes_vms_from(peer)) {
     return fail(Error::Kind::kRefused,
                 "that host takes no VMs from {}; add it to migration.sources there", peer);
   }
+  // Nova sends nothing to a host that is cordoned, except what it had aimed there before. A grant
+  // is posted for as long as it lasts, whatever becomes of the agent and its disk.
+  bool is_a_domain = hello.ticket != Ticket{} || hello.purpose == wire::Purpose::kMoveKey;
+  if (is_a_domain && config_.libvirt.manager == "nova") return check_no_reboot_is_due();
   return check_open(door);
 }
 
@@ -32,15 +36,20 @@ Result<> Door::check_open(State door) const {
     return fail(Error::Kind::kRefused,
                 "that host is cordoned or being drained; uncordon it, or name another");
   }
+  PF_TRY(check_no_reboot_is_due());
+  if (door == State::kAwaitingPlanner || now() > open_until_.load()) {
+    return fail("that host has yet to hear from its planner whether it may take VMs");
+  }
+  return {};
+}
+
+Result<> Door::check_no_reboot_is_due() const {
   if (!check_stays_up()) {
     return fail(Error::Kind::kRefused, "that host is shutting down; name another");
   }
   // It may have been taken out of its fleet since.
   if (!reboot_notice::read(config_.local.vmm_socket).empty()) {
     return fail(Error::Kind::kRefused, "that host has been granted a reboot; name another");
-  }
-  if (door == State::kAwaitingPlanner || now() > open_until_.load()) {
-    return fail("that host has yet to hear from its planner whether it may take VMs");
   }
   return {};
 }

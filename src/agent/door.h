@@ -5,6 +5,7 @@
 
 #include "agent/config/config.h"
 #include "base/synchronized.h"
+#include "wire/frames.h"
 
 namespace pageferry {
 
@@ -26,12 +27,14 @@ class Door {
   auto hold(auto begin) { return state_.with(begin); }
 
   bool takes_vms_from(const std::string& peer) const;
-  Result<> check_open_to(const std::string& peer, State door) const;
+  Result<> check_open_to(const std::string& peer, const wire::Hello& hello, State door) const;
   Result<> check_open(State door) const;
   // This is all that a VM needs to leave.
   Result<> check_stays_up() const;
 
  private:
+  Result<> check_no_reboot_is_due() const;
+
   const Config& config_;
   Synchronized<State> state_;
   std::atomic<Instant> open_until_ = kNever;
