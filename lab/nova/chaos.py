@@ -13,13 +13,14 @@ from libvirt.domain import LoadedDomain
 from qemu.client import Client
 from rig import RigError, wait_until
 
-from .cloud import DOMAIN, HOST, SLOW_S, Cloud
+from .cloud import DOMAIN, HOST, SLOW_S, TASK, Cloud
 from .faults import TIMED, UNTIL_PRECOPY, WHOLE, Fault, Move
 from .hosts import Host
 
 MOMENTS = ("start", "precopy", "switchover")
 # If libvirt has been done for this long and Nova is not, it waits for an operator.
 _STUCK_S = 75
+_DISOWNED_S = 3
 
 
 class Watch:
@@ -52,6 +53,10 @@ class Watch:
         if self._needs_order and time.monotonic() > self._copying_since + 4:
             self._copying_since = time.monotonic()
             site.force_complete(guest)
+        # A nova-compute that has restarted may run a move that Nova can neither force nor abort.
+        if time.monotonic() > self._copying_since + _DISOWNED_S and not self._has_run_there:
+            if not site.server(guest)[TASK] and self._virsh(source, "domjobinfo").count("Memory"):
+                self._virsh(source, "domjobabort")
         if len(self.states) == 2:
             self._quiet_since = time.monotonic()
             return False
