@@ -33,11 +33,18 @@ class LinkSchedulerTest : public testing::Test {
 };
 
 TEST_F(LinkSchedulerTest, FillsTheLinkWithBulkWithoutPassingTheBound) {
+  link_.postcopies().handle_progress({3}, kGiB, now_);
   auto wins =
       contend({bid_of(1, 8, kPrecopy), bid_of(1, 9, kPrecopy), bid_of(2, 8, kPrecopy)}, 100ms);
   EXPECT_GT((wins[0] + wins[1] + wins[2]) * kChunkBytes, 0.99 * kRate.bytes_in(100ms));
   EXPECT_LE(kRate.bytes_in(longest_queue_), kBound);
   EXPECT_NEAR(wins[0] + wins[1], wins[2], 3) << "more lanes are no claim to more of the link";
+}
+
+TEST_F(LinkSchedulerTest, PrecopyHasItsTurnEarlierWhileNoVmCanFault) {
+  contend({bid_of(1, 8, kPrecopy)}, 10ms);
+  EXPECT_GT(kRate.bytes_in(longest_queue_), kBound);
+  EXPECT_LE(kRate.bytes_in(longest_queue_ - kGatedLead), kBound);
 }
 
 TEST_F(LinkSchedulerTest, SendsNoBulkWhileAnyVmHasUrgentFrames) {
