@@ -1,6 +1,7 @@
 # On real processes a fault can find more bulk ahead of it than the bound
 
-**Open.** No cure was tried: this round had no time for work on speed.
+**Partly fixed.** A late thread no longer adds to the queue: bulk passes [a gate at each write](../../decisions/write-gate.md), which the simulator's family `preempted` checks. A link that stalls or slows still gets a window of bulk.
+The rest of this page is from before that cure.
 
 Found by the benchmarks, and measured by the audit on 32 quiet cores, at 95c73a8. The bound of 512 KiB held at p99 in all 51 runs. At a run's worst moment there were up to 1,460 KiB in lone-fault-2m, and 2,479 in slow-link. [On 8ef37a1](../../measurements/cost-of-the-cures.md#the-missed-promises) there were up to 779 and 2,270.
 
