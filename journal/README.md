@@ -13,7 +13,6 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [An operator's own command can order postcopy behind a manager's back](bugs/ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](bugs/ownership/restore-on-old-disks-is-refused.md): open.
 - [The trial of the packages once found a domain not running](bugs/tests/package-trial-found-a-domain-not-running.md): open.
-- [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](bugs/fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](bugs/fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](bugs/fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
@@ -53,6 +52,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [The judges excused too much, and blamed wrongly](bugs/tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](bugs/tests/random-checks-missed-the-worst-bugs.md): partly fixed.
 - [One poisoned page killed the source's agent, and every agent after it](bugs/transfer/a-poisoned-page-killed-every-agent.md): partly fixed.
+- [On real processes a fault can find more bulk ahead of it than the bound](bugs/transfer/bulk-ahead-on-real-processes.md): partly fixed.
 - [With many vCPUs, the p99 of faults is over 5 ms](bugs/transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.

@@ -14,6 +14,9 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [own-tls-records](own-tls-records.md): sealing records without OpenSSL, the size of sends, and streaming stores.
 - [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs.
 - [turns](turns.md): VMs that share a link go one heavy writer at a time.
+- [write-gate](write-gate.md): the bound on bulk is kept at each write, and when precopy may lead by more.
+- [vaes-without-avx512](vaes-without-avx512.md): calling ipsec-mb's VAES routines by name, since its own choice needs GFNI.
+- [cycles-at-a-hundred-gbit](cycles-at-a-hundred-gbit.md): where the data path's CPU time goes, and what did not pay.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
@@ -28,6 +31,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
+- [log-from-the-start](log-from-the-start.md): an early order of postcopy hashes only what is left.
 
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
@@ -38,6 +42,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [one-rule](one-rule.md): precopy goes on while its passes shrink by a quarter in each trial.
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
+- [short-passes-at-full-size](short-passes-at-full-size.md): one frame for scattered bulk, and an index of the dirty log.
+- [zeroing-beside-the-pass](zeroing-beside-the-pass.md): huge pages are reserved first, and zeroed beside the first pass.
 
 ## Serving faults in postcopy
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
@@ -52,6 +58,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [staffing](staffing.md): waking only as many lanes as the link needs saved no CPU time, and was left out.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
+- [the-destination-in-a-storm](the-destination-in-a-storm.md): one thread for traps and requests, four turns at the lock for a frame, and who repeats a request.
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
@@ -64,6 +71,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
 - [running-out](running-out.md): an agent that lacks descriptors, threads or memory waits, and loses no VM.
 - [slow-destination](slow-destination.md): reconnecting to a destination that is short of CPU, without swamping it.
+- [boot-guard](boot-guard.md): one home and one pure rule for the boot guard, and a fuzzer for the parser of qcow2.
 
 ## The agent as a service
 - [who-stands-for-a-vm](who-stands-for-a-vm.md): a VMM may use a name only if the host vouches for its process.
@@ -78,6 +86,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [porting-the-data-path](porting-the-data-path.md): how the speed work came back, and what merged cleanly and was wrong.
 - [cutting-transfer](cutting-transfer.md): precopy, the block table, one queue of pieces and the deltas each get a home.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
+- [giving-memory-back](giving-memory-back.md): a fixed threshold for mmap, and a trim when idle.
 
 ## QEMU
 - [move-keys](move-keys.md): the agents agree on a key for each move, with which QEMU encrypts copied disks.
@@ -95,6 +104,14 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
+- [vcpu-rounds](vcpu-rounds.md): all vCPUs at once, in place of QEMU's six rounds.
+- [many-disks](many-disks.md): asking the storage about all disks at once in the pause.
+- [qemus-mover-under-a-key](qemus-mover-under-a-key.md): QEMU's own migration is encrypted with a key from the agents.
+- [sharing-private-memory](sharing-private-memory.md): the emulator shares a domain's private memory, and what that costs.
+- [verdicts](verdicts.md): each VM has a verdict on how it would move.
+- [unknown-qemus](unknown-qemus.md): a vendor's build gets its dirty log, and is verified until it is trusted.
+- [settings-for-domains](settings-for-domains.md): a cap on postcopy and verified moves, as settings of the host.
+- [vhost-user](vhost-user.md): domains with vhost-user move whole before they run.
 
 ## The fleet
 - [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
@@ -102,6 +119,10 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
 - [typed-waits-in-the-fleet](typed-waits-in-the-fleet.md): the planner decides by enums, and one file reads the last release's sentences.
 - [fleet-proof](fleet-proof.md): proving that a host is empty before its reboot, and stopping a planner that is in doubt.
+- [draining-through-nova](draining-through-nova.md): why the planner calls Nova, with which credential, and what it does when Nova finds no host.
+- [novas-api](novas-api.md): what the planner assumes of Nova's API, and where each point can be checked.
+- [asking-nova-for-postcopy](asking-nova-for-postcopy.md): why hosts ask a planner for Nova's force-complete, and whose race leaves instances in `ERROR`.
+- [unattended-rollouts](unattended-rollouts.md): the reboot agent, and a judge of stalls over many moves.
 
 ## How we know that it is right
 - [checks-for-many-authors](checks-for-many-authors.md): a short check for each change, and nothing in CI that a rebase changes.
@@ -121,7 +142,3 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [link-at-100-gbit](link-at-100-gbit.md): making the proxy carry 100 Gbit, and telling when it cannot.
 - [packet-link](packet-link.md): a link of real packets at 25 Gbit, how exact it is, and what it showed.
 - [reserving-huge-pages](reserving-huge-pages.md): getting huge pages quickly, and always giving them back.
-
-## Built, and not merged yet
-Each has its commits in a patch beside it.
-- [asking-nova-for-postcopy](asking-nova-for-postcopy.md): the credential with which an agent has Nova order postcopy, and a real Nova in the lab.

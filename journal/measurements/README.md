@@ -18,6 +18,10 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [narrowed-promises](narrowed-promises.md): where the documents promise less than the brief, and why.
 - [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
 - [roofline](roofline.md): cycles a byte for each stage, beside the machine's limits and QEMU's multifd.
+- [what-the-guest-sees-beyond-the-agent](what-the-guest-sees-beyond-the-agent.md): a fault of 121 ms where the agent knew of 42 is the vCPU's wait for a core.
+- [six-more-storms](six-more-storms.md): six storms that nothing was tuned for, each beside its floor.
+- [pause-under-qemu](pause-under-qemu.md): the pause against QEMU's own postcopy, by vCPUs, disks and size.
+- [nova-evidence](nova-evidence.md): a rollout and moves under faults on a real OpenStack.
 - [storms-under-qemu](storms-under-qemu.md): storms of faults on real KVM vCPUs, beside QEMU's own postcopy.
 - [first-scorecard](first-scorecard.md): every scenario on one commit, with the explained cause of each miss.
 - [against-the-release](against-the-release.md): aac25920 in turn with 7d03e6b5: every run, each must, and what our own TLS records save.

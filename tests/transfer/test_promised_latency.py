@@ -22,7 +22,7 @@ def play(start, name, **scenario):
     return report_of(runner)
 
 
-@known_issue("a late thread adds to the queue, and a fall of the link's rate takes time to find")
+@known_issue("a fall of the link's rate takes time to find")
 def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F811
     fall = {"at": "switchover", "do": "throttle", "gbit": 0.1, "for_ms": 100}
     falls = [fall | {"after_ms": ms} for ms in range(200, 3000, 300)]

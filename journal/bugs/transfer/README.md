@@ -4,8 +4,8 @@
 
 | bug | state |
 | --- | --- |
-| [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
+| [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
