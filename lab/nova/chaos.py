@@ -109,6 +109,8 @@ class Chaos:
         server = self._site.server(self._guest)
         if (server["status"], server[HOST]) == ("ACTIVE", owner.name):
             self._check_guest(fault.reboots)
+            if fault.confuses_nova and owner is move.source:
+                self._clear_destination(move)
             return verdict
         side = "source" if server[HOST] == move.source.name else "destination"
         verdict += f", but Nova has it in {server['status']} at the {side}"
@@ -122,6 +124,13 @@ class Chaos:
             self._check_no_second_copy(self._site.hosts[server[HOST]])
         self.start_afresh()
         return verdict
+
+    def _clear_destination(self, move: Move) -> None:
+        """A nova-compute that restarts aborts its move, and does not roll that back. Nova would
+        then refuse that destination, until an operator has done this."""
+        instance = self._site.server(self._guest)["id"]
+        self._site.control.run(f"bash /srv/lab/openstack.sh unbind {instance}")
+        move.destination.run(f"rm -rf /var/lib/nova/instances/{instance}")
 
     def _check_no_second_copy(self, host: Host) -> None:
         """A hard reboot is the usual remedy, and starts the instance where Nova has it."""

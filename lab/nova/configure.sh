@@ -66,6 +66,8 @@ rbd_store_pool = images
 rbd_store_user = nova
 rbd_store_ceph_conf = /etc/ceph/ceph.conf
 rbd_thin_provisioning = true
+[image_format]
+require_image_format_match = false
 [paste_deploy]
 flavor = keystone
 END
@@ -139,6 +141,9 @@ track_instance_changes = false
 enabled_filters = ComputeFilter,ImagePropertiesFilter,NUMATopologyFilter,ServerGroupAntiAffinityFilter
 [oslo_concurrency]
 lock_path = /run/lock
+# A kernel looks like a disk with a broken partition table.
+[workarounds]
+disable_deep_image_inspection = true
 [vnc]
 server_listen = 127.0.0.1
 [nova_sys_admin]

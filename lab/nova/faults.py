@@ -122,7 +122,11 @@ _SIDES = ("source", "destination")
 WHOLE = [
     _fault("no fault", lambda _: None, is_harmless=True),
     Fault("timeout that aborts", functools.partial(_timeout, action="abort")),
-    Fault("timeout that forces", functools.partial(_timeout, action="force_complete")),
+    Fault(
+        "timeout that forces",
+        functools.partial(_timeout, action="force_complete"),
+        is_harmless=True,
+    ),
     _fault("hard reboot", _reboot, reboots=True),
     _fault("evacuation", _evacuate, reboots=True),
 ]

@@ -51,7 +51,7 @@ class Host(Machine):
             (self._folder / "upper/etc" / name).write_text("".join(f"{it}\n" for it in lines))
 
     @property
-    def pid(self) -> int:  # type: ignore[override]
+    def pid(self) -> int:
         """That of its systemd, which it waits for."""
         return int(wait_until(self._find_init, f"{self.name} to start", every=0.05))
 

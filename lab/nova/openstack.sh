@@ -66,7 +66,7 @@ start_mariadb() {
   systemctl start mariadb
   for name in keystone placement glance neutron nova nova_api nova_cell0; do
     echo "create database $name character set utf8; grant all on $name.* to os@'%' identified by 'x';"
-  done | mysql
+  done | mariadb
 }
 start_keystone() {
   keystone-manage db_sync
@@ -82,6 +82,8 @@ start_keystone() {
       echo "endpoint create --region RegionOne ${service%=*} $side http://control:${service#*=}"
     done
   done | openstack >/dev/null
+  # Newer Neutrons let only that role bind ports.
+  printf '%s\n' 'role create --or-show service' 'role add service --project admin --user admin' | openstack >/dev/null
 }
 fill_placement() { placement-manage db sync; }
 fill_glance() { glance-manage db_sync; }
@@ -137,6 +139,15 @@ flavor create --id ordinary --ram 256 --disk 0 --vcpus 2 ordinary
 END
   until [ "$(openstack hypervisor list -f value | wc -l)" = 3 ]; do nova-manage cell_v2 discover_hosts; done
   ;;
+unbind) # INSTANCE: deletes the bindings that a move has left on other hosts.
+  . ~/openrc
+  neutron() { curl -fsS -H "X-Auth-Token: $token" -X "$1" "control:9696/v2.0/$2"; }
+  token=$(openstack token issue -f value -c id)
+  port=$(neutron GET "ports?device_id=$2" | jq -r '.ports[0].id')
+  for host in $(neutron GET "ports/$port/bindings" | jq -r '.bindings[] | select(.status == "INACTIVE").host'); do
+    neutron DELETE "ports/$port/bindings/$host"
+  done
+  ;;
 mend-neutron) # Debian 12's fails the second of two calls that activate one port: see docs/openstack.md.
   plugin=/usr/lib/python3/dist-packages/neutron/plugins/ml2/plugin.py
   ! grep -q 'concurrent activate' $plugin || exit 0
@@ -154,7 +165,7 @@ planner) # As docs/fleet.md sets one up. It also makes the hosts' certificates.
   apt-get install -y --no-install-recommends $LAB/debs/pageferry{,-planner}_*.deb
   cd $LAB
   pageferry certs ca --dir pki
-  for host in host-{a,b,c}; do pageferry certs host $host --dir pki; done
+  for host in host-{a,b,c}; do pageferry certs host "$host" --dir pki; done
   pageferry certs planner east --dir pki
   pageferry certs operator alex --dir pki
   pageferry certs ca --dir etcd-pki
