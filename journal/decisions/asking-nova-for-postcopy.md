@@ -29,9 +29,9 @@ Neutron 21.0.0 answers 500 if the two overlap (`UnmappedInstanceError` in `_comm
 | mover, on Debian 12 | moves | calls that got 409 | calls that got 500 | instances in `ERROR` |
 | --- | --- | --- | --- | --- |
 | QEMU's own | 45 | 9 | 5 | **3** |
-| pageferry | 26 | not counted | not counted | **1** |
+| pageferry | 45 | 8 | 3 | **2** |
 
-One more of QEMU's moves failed before it began, as its port could not be plugged.
+The two ran one after the other, on the same hosts. One more of QEMU's moves failed before it began, as its port could not be plugged.
 
 **So it is not ours.** QEMU's own mover also met it with no slowing, in the second move of a demo. Debian 13's Neutron 26.0.3 has a check for a concurrent activation at that place, which gives the 409.
 The demo and the chaos put a lock around that call of Debian 12's Neutron, to the same effect.

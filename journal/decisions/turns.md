@@ -38,7 +38,7 @@ Only the design that ships was built. The others were ruled out by reasoning.
   it had been sent, so three moves ran. Sending a VM to the back of the line when its weight changed did not cure it. A "go" now binds.
 
 ## The planner
-**This section is of 39ed58a4, which is not merged.** [The port](porting-the-data-path.md#the-planner) says what the planner does.
+**This section is of 39ed58a4, of which only [the judge of stalls](unattended-rollouts.md) is merged.** [The port](porting-the-data-path.md#the-planner) says what the planner does.
 
 It started 8 moves on a link, 2 of them big. The agent now copies two at a time, so more would only hold room at their destinations. A deadline dropped the precopy of all at once, and now does so for one after another.
 
