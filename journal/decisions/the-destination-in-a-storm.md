@@ -65,3 +65,11 @@ Each urgent lane touches 512 KiB of its buffer when it starts, and not in the fi
 | 4,096 | 6.1, 6.6, 9.2\* | 2.1, 2.2, 3.1\* | 16,729, 15,550, 16,926\* | 0.05, 0.06, 0.17\* |
 
 The 4,096 are for the whole VM, since a process may have only 65,530 mappings. Huge pages keep 64 for each region, or 16 if there are more than 16 regions: each stripe that is opened costs the pause a system call.
+
+**One thread and four turns** were timed only together with those two, and before the source was quicker. On small-page-storm, on the same 22 cores but not in turn, the guest's p99 was 7.4 and 11.3 ms without them, and 11.3\* and 12.3 with them.
+The simulator gives thin-storm 3.8 to 3.9 ms either way. So they show no gain by themselves, as the prototype had foretold.
+
+## Chaos at the peak
+`./dev chaos --peaks` cuts the urgent channel, and within 12 ms the lanes that its pages are sent again on. 40 of 42 episodes kept every promise, and 35 of 37 runs of its test on two crowded cores. None had wrong memory.
+The four others all fell into one minute in which some 260 busy threads had ten cores. The link's emulator has ordinary priority, and lanes heard nothing through it for 200 ms, again and again. Two moves then failed in precopy, before any fault
+had been injected, and their VMs stayed. Two completed only after the test's 60 s. We take that for the lab's starvation, and have not reproduced it.
