@@ -15,9 +15,15 @@ static char* region_end;
 void* mmap64(void* at, size_t bytes, int access, int flags, int fd, off_t offset) {
   void* (*next)(void*, size_t, int, int, int, off_t) = dlsym(RTLD_NEXT, "mmap64");
   char* start = next(at, bytes, access, flags, fd, offset);
-  if (bytes == strtoull(getenv("REGION_BYTES"), NULL, 10) && fd >= 0 && (access & PROT_WRITE) != 0)
+  // A sanitizer maps its own memory before there is an environment.
+  if (fd >= 0 && (access & PROT_WRITE) != 0 && bytes == strtoull(getenv("REGION_BYTES"), NULL, 10))
     __atomic_store_n(&region_end, start + bytes, __ATOMIC_RELAXED);
   return start;
+}
+
+// An agent that is built with a sanitizer calls this one.
+void* mmap(void* at, size_t bytes, int access, int flags, int fd, off_t offset) {
+  return mmap64(at, bytes, access, flags, fd, offset);
 }
 
 int madvise(void* start, size_t bytes, int advice) {
