@@ -24,7 +24,7 @@ Result<std::string> hazardous_controller_in(std::string_view xml) {
     const std::string bus = controller.attribute("type").value();
     // The companions of a USB 2 controller get no disk.
     if ((bus != "scsi" && bus != "usb") || !controller.child("master").empty()) continue;
-    const std::string model =
+    std::string model =
         controller.attribute("model").as_string(bus == "scsi" ? "lsilogic" : "piix3-uhci");
     if (is_safe(bus, model)) continue;
     if (model == "vmpvscsi") return model;
@@ -44,6 +44,8 @@ Result<std::map<std::string, std::string>> find_hazardous_domains(
   std::map<std::string, std::string> found;
   for (const std::filesystem::path& folder : folders) {
     for (const std::filesystem::path& file : files_in(folder, ".xml")) {
+      // A pipe would keep this waiting.
+      if (std::error_code gone; !std::filesystem::is_regular_file(file, gone)) continue;
       const std::string xml = PF_TRY(read_text(file));
       // libvirt passes over a file that it cannot parse, too.
       const std::string model = hazardous_controller_in(xml).value_or("");
