@@ -6,6 +6,7 @@
 
 #include "agent/requests.h"
 #include "core/ownership/staleness.h"
+#include "os/poll_until.h"
 
 namespace pageferry {
 namespace {
@@ -127,13 +128,10 @@ Result<v1::Migration> Orders::retry_elsewhere(const v1::RetryRequest& request) {
   moved.take_route_of(to);
   PF_TRY(Farewells::check_would_answer(host_, moved, known.vm()));
   PF_TRY(last->reroute(to));
-  for (Instant deadline = now() + kRerouteWait;
-       std::ranges::count(roster_.under_way(), last) > 0;) {
-    if (now() >= deadline)
-      return fail(kRefused,
-                  "the agent is slow to change the route, and has begun nothing; try again");
-    std::this_thread::sleep_for(2ms);
-  }
+  auto has_gone = [&] { return std::ranges::count(roster_.under_way(), last) == 0; };
+  if (!poll_until(now() + kRerouteWait, 2ms, has_gone))
+    return fail(kRefused,
+                "the agent is slow to change the route, and has begun nothing; try again");
   PF_TRY(last->rerouting());
   std::shared_ptr<Outgoing> next = PF_TRY(find_outgoing(known));
   roster_.spawn([next] { next->remember_route(); });

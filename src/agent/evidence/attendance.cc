@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "os/poll_until.h"
 #include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
@@ -34,18 +35,18 @@ void Attendance::await_reattachment() {
     return !has_ended(past) && std::ranges::none_of(roster_.under_way(), is_it) &&
            (now() < started_ + kUsualReattachTime || may_return(past, heard_.load()));
   };
-  while (now() < answers_from_.load() && std::ranges::any_of(host_.history->all(), is_expected)) {
-    std::this_thread::sleep_for(2ms);
-  }
+  poll_until(kNever, 2ms, [&] {
+    return now() >= answers_from_.load() || std::ranges::none_of(host_.history->all(), is_expected);
+  });
 }
 
 // Just after a restart, a VM that is missing here would be taken for one that runs nowhere.
 std::vector<v1::Vm> Attendance::vms() {
-  while (now() < std::min(answers_from_.load(), started_ + kUsualReattachTime)) {
-    Heard heard = heard_.load();
-    if (heard.all || vmm::check_all_attached(host_.config.local.vmm_socket, heard.vmms)) break;
-    std::this_thread::sleep_for(2ms);
-  }
+  poll_until(kNever, 2ms, [&] {
+    if (now() >= std::min(answers_from_.load(), started_ + kUsualReattachTime)) return true;
+    const Heard heard = heard_.load();
+    return heard.all || vmm::check_all_attached(host_.config.local.vmm_socket, heard.vmms);
+  });
   return host_.vms.list();
 }
 

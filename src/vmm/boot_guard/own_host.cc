@@ -1,7 +1,6 @@
 #include "vmm/boot_guard/own_host.h"
 
-#include <thread>
-
+#include "os/poll_until.h"
 #include "os/reboot_notice.h"
 #include "os/wait.h"
 #include "vmm/boot_guard/departure_record.h"
@@ -9,8 +8,6 @@
 
 namespace pageferry::vmm {
 namespace {
-
-using enum Error::Kind;
 
 // An agent needs a moment to end a move whose VMM has exited in precopy.
 constexpr Duration kEndingTime = 1s;
@@ -42,10 +39,8 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts) {
 }
 
 Result<> look_before_calling(const Boot& boot) {
-  for (Instant deadline = now() + kEndingTime;; std::this_thread::sleep_for(2ms)) {
-    Result<> may_boot = check_own_boot(boot, /*was_admitted=*/true);
-    if (may_boot || may_boot.error().kind != kPending || now() >= deadline) return may_boot;
-  }
+  return retry_while_pending(now() + kEndingTime, 2ms,
+                             [&] { return check_own_boot(boot, /*was_admitted=*/true); });
 }
 
 Result<std::optional<Departure>> find_departure(const Boot& boot) {

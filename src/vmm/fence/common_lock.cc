@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "os/poll_until.h"
 #include "os/wait.h"
 #include "vmm/fence/directory.h"
 #include "vmm/fence/own_locks.h"
@@ -42,11 +43,9 @@ bool CommonLock::is_held_by_another(const Fd& file) const {
 
 Result<MarkStore::Look> CommonLock::look(uint32_t /*vm*/) {
   const Fd file = PF_TRY(open());
-  for (const Instant deadline = now() + kPatienceForLock; is_held_by_another(file);) {
-    if (now() >= deadline) return Look{.holder = Holder::kAnotherVmm, .is_writable = true};
-    std::this_thread::sleep_for(1ms);
-  }
-  return Look{.is_writable = true};
+  const bool is_free =
+      poll_until(now() + kPatienceForLock, 1ms, [&] { return !is_held_by_another(file); });
+  return Look{.holder = is_free ? Holder::kNobody : Holder::kAnotherVmm, .is_writable = true};
 }
 
 // A file that is open for reading takes only shared locks. So each VMM takes one and then looks for

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/vm_spec.h"
+#include "os/poll_until.h"
 #include "os/side_by_side.h"
 #include "os/wait.h"
 #include "vmm/fence/common_lock.h"
@@ -389,11 +390,8 @@ Result<> Fence::rehearse_start() {
 }
 
 Result<> Fence::take() {
-  for (Instant deadline = now() + kPatienceOfAFreshCopy;;) {
-    Result<> taken = try_to_take();
-    if (taken || taken.error().kind != kPending || now() >= deadline) return taken;
-    std::this_thread::sleep_for(kBetweenTries);
-  }
+  return retry_while_pending(now() + kPatienceOfAFreshCopy, kBetweenTries,
+                             [this] { return try_to_take(); });
 }
 
 Result<> Fence::try_to_take() {
@@ -451,7 +449,7 @@ void Fence::handle_start() { note_run_until_done(/*awaits_start=*/false); }
 void Fence::handle_start_ahead() { note_run_until_done(/*awaits_start=*/true); }
 
 void Fence::note_run_until_done(bool awaits_start) {
-  for (;; std::this_thread::sleep_for(kBetweenTries)) {
+  poll_until(kNever, kBetweenTries, [&] {
     ScopedLock lock(mutex_);
     const bool is_over = !check_not_given_up() || note_run();
     if (awaits_start && state_ == State::kRunning) {
@@ -459,8 +457,8 @@ void Fence::note_run_until_done(bool awaits_start) {
       awaits_start_ = true;
     }
     unlock_unheld();
-    if (is_over) return;
-  }
+    return is_over;
+  });
 }
 
 void Fence::stop_awaiting_start() {

@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "os/poll_until.h"
 #include "os/wait.h"
 #include "vmm/fence/directory.h"
 #include "vmm/fence/own_locks.h"
@@ -168,16 +169,15 @@ Result<MarkFile::Look> MarkFile::look(uint32_t vm) {
   MarkFile unlocked = PF_TRY(open());
   // Any lock empties an NFS client's cache, and this one is in nobody's way.
   set_lock(unlocked.file_, F_RDLCK, kFirstLockedByte - 1);
-  Look found{.holder = unlocked.find_holder(vm), .is_writable = is_writable(unlocked.file_)};
+  Look found{.is_writable = is_writable(unlocked.file_)};
   const Instant deadline = now() + kPatienceForLock;
-  while (found.holder == Holder::kAnotherVmm && now() < deadline) {
-    std::this_thread::sleep_for(1ms);
+  poll_until(deadline, 1ms, [&] {
     found.holder = unlocked.find_holder(vm);
-  }
-  while (found.holder == Holder::kAReader && unlocked.turn_token().is_taken()) {
-    if (now() >= deadline) found.holder = Holder::kAnotherVmm;
-    std::this_thread::sleep_for(1ms);
-  }
+    return found.holder != Holder::kAnotherVmm;
+  });
+  if (found.holder == Holder::kAReader &&
+      !poll_until(deadline, 1ms, [&] { return !unlocked.turn_token().is_taken(); }))
+    found.holder = Holder::kAnotherVmm;
   found.mark = PF_TRY(unlocked.read());
   return found;
 }

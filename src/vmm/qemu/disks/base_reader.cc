@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "os/poll_until.h"
 #include "os/wait.h"
 #include "vmm/qemu/disks/image_digest.h"
 #include "vmm/qemu/hooks/safety.h"
@@ -161,7 +162,7 @@ void BaseReader::await(ImageTraits& image, Instant deadline) {
   if (!image.is_being_read) return;
   auto reading = find(image.name);
   reading->is_awaited = true;
-  while (!reading->has_ended && now() < deadline) std::this_thread::sleep_for(1ms);
+  poll_until(deadline, 1ms, [&] { return reading->has_ended.load(); });
   reading->tell(image);
 }
 

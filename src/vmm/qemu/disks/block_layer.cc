@@ -9,9 +9,9 @@
 #include <functional>
 #include <memory>
 #include <system_error>
-#include <thread>
 
 #include "base/units.h"
+#include "os/poll_until.h"
 #include "os/side_by_side.h"
 #include "os/wait.h"
 #include "vmm/qemu/disks/qcow2_revival.h"
@@ -197,15 +197,14 @@ int read_start(BdrvChild* storage) {
 Result<> check_storage(BdrvChild* child, std::initializer_list<int> harmless = {}) {
   if (child == nullptr || !qemu().can_read) return {};
   while (BdrvChild* lower = qemu().primary_child(child->node)) child = lower;
-  for (Instant deadline = now() + kPatienceForStorage;;) {
-    int error = read_start(child);
-    if (error == 0 || std::ranges::count(harmless, error) != 0) return {};
-    if (now() >= deadline) {
-      return fail("QEMU cannot read the disk {}: {}. Mend this host's way to its storage",
-                  file_of(child->node), std::generic_category().message(error));
-    }
-    std::this_thread::sleep_for(kBetweenReads);
-  }
+  int error = 0;
+  auto can_read = [&] {
+    error = read_start(child);
+    return error == 0 || std::ranges::count(harmless, error) != 0;
+  };
+  if (poll_until(now() + kPatienceForStorage, kBetweenReads, can_read)) return {};
+  return fail("QEMU cannot read the disk {}: {}. Mend this host's way to its storage",
+              file_of(child->node), std::generic_category().message(error));
 }
 
 // Makes the same reads past QEMU, side by side, and returns the children for which that has not

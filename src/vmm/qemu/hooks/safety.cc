@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "os/poll_until.h"
 
 namespace pageferry::qemu {
 namespace {
@@ -80,14 +81,14 @@ Result<> check_room_for_threads(size_t count) {
   for (; running < count; ++running) {
     started = start_thread("pf-room", [&may_end, &id = ids[running]] {
       id = ::gettid();
-      while (!may_end) std::this_thread::sleep_for(kBetweenLooks);
+      poll_until(kNever, kBetweenLooks, [&] { return may_end.load(); });
     });
     if (!started) break;
   }
   may_end = true;
   // The kernel counts a thread for a moment longer than a join would wait.
   for (const std::atomic<pid_t>& id : std::span(ids).first(running)) {
-    while (id == 0 || ::tgkill(::getpid(), id, 0) == 0) std::this_thread::sleep_for(kBetweenLooks);
+    poll_until(kNever, kBetweenLooks, [&] { return id != 0 && ::tgkill(::getpid(), id, 0) != 0; });
   }
   return started;
 }

@@ -1,8 +1,7 @@
 #include "vmm/qemu/run_control/run_commands.h"
 
-#include <thread>
-
 #include "base/units.h"
+#include "os/poll_until.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/hooks/yank_guard.h"
 #include "vmm/qemu/run_control/gate.h"
@@ -89,7 +88,7 @@ void RunCommands::handle_start() {
   if (gate_.is_saving()) cancel_migration_(nullptr);
   if (Result<> taken = regain_disks(); !taken) {
     say({"the start waits, since ", taken.error().message});
-    while (!regain_disks()) std::this_thread::sleep_for(kBetweenTries);
+    std::ignore = poll_until(kNever, kBetweenTries, [this] { return regain_disks(); });
   }
   hold_until_start(false);
   if (releases_at_start_) hold_others(false);

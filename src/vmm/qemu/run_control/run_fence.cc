@@ -7,6 +7,7 @@
 #include <climits>
 #include <thread>
 
+#include "os/poll_until.h"
 #include "vmm/fence/own_locks.h"
 #include "vmm/qemu/disks/block_layer.h"
 #include "vmm/qemu/disks/jobs.h"
@@ -293,11 +294,11 @@ void RunFence::pass() {
   has_jobs_ = false;  // The lock stands for them.
   follow_disks(Look::kForAStart);
   forget_stream();
-  for (bool has_said = false;; std::this_thread::sleep_for(kBetweenLooks)) {
-    Result<> started = start();
-    if (started) return keep_renewing();
-    if (!std::exchange(has_said, true)) say({"the start waits, since ", started.error().message});
+  if (Result<> started = start(); !started) {
+    say({"the start waits, since ", started.error().message});
+    std::ignore = poll_until(kNever, kBetweenLooks, [this] { return start(); });
   }
+  keep_renewing();
 }
 
 // If no thread can be had, the next start tries again.
