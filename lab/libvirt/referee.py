@@ -285,7 +285,7 @@ def _awaits_choice(attempt, states, afoot):
     source, destination = attempt.source.name, attempt.destination.name
     waits = {
         f"{source} is in handover, waiting for the VM's manager to say where it is to run",
-        f"{destination} is in handover, waiting for ",
+        f"{destination} is in handover, waiting for {source} to hand the VM over",
     }
     are_paused = [_is_well(state, True) and state.startswith("paused") for state in states.values()]
     is_due = attempt.arrives_paused and attempt.trouble.severs_libvirt

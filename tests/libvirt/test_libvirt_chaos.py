@@ -113,7 +113,7 @@ def test_a_repair_is_allowed_only_after_the_faults_for_which_the_guide_lists_it(
     states = {host: state for host, state in ((a, at_source), (b, at_destination)) if state}
     afoot = [
         "a is in handover, waiting for the VM's manager to say where it is to run",
-        "b is in handover, waiting for ",
+        "b is in handover, waiting for a to hand the VM over",
     ]
     allowed = set()
     for trouble in [CALM, *itertools.islice(draw(random.Random(1)), 2000)]:
