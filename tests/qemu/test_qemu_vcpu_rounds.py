@@ -62,7 +62,8 @@ class Call(NamedTuple):
             return [entry for entry in struct.iter_unpack("QQ", self.data[8:]) if entry[0] != TSC]
         if self.request in GET_XSAVE:
             # A processor may say at any time that x87 and SSE registers that are zero are in use.
-            return self.data[:512], self.data[512] | 3, self.data[513:]
+            # KVM then gives back the MXCSR_MASK that QEMU gave it, which is 0, and not the host's.
+            return self.data[:28], self.data[32:512], self.data[512] | 3, self.data[513:]
         # QEMU leaves the padding of some arguments as it finds it.
         is_read = self.request >> 31
         return self.data if is_read or self.request in (SET_REGS, SET_LAPIC) else None
@@ -149,7 +150,8 @@ def test_every_register_msr_and_apic_is_as_with_qemus_own_rounds(lab, a, b, kind
 
     assert len(by_vcpu(ours)) == len(by_vcpu(theirs)) == VCPUS
     for vcpu, calls in by_vcpu(ours).items():
-        assert calls == by_vcpu(theirs)[vcpu]
+        for one, other in zip(calls, by_vcpu(theirs)[vcpu], strict=True):
+            assert one == other
     assert len({call.data for call in of(ours, GET_LAPIC)}) == VCPUS
     for call in of(ours, SET_MSRS):
         assert dict(call.state()).get(SYSENTER_EIP, 0x7000 + call.vcpu) == 0x7000 + call.vcpu

@@ -90,7 +90,9 @@ TEST_F(ParkedThreadsTest, MarksSayWhoHasRunAJobWhileThreadsAreWokenWithoutTheLoc
     }
     parked->run(count_job);
     for (auto* seat : parked->seats()) {
-      ASSERT_EQ(std::exchange(seat->vcpu()->jobs, 0), seat->mark == Mark::kGiven ? 1 : 0);
+      // A seat that stayed kWanted would get the next round's job before its turn, and again at it.
+      const Mark mark = std::exchange(seat->mark, Mark::kNone);
+      ASSERT_EQ(std::exchange(seat->vcpu()->jobs, 0), mark == Mark::kGiven ? 1 : 0);
       ASSERT_EQ(seat->vcpu()->jobs_elsewhere, 0);
     }
   }
