@@ -57,7 +57,8 @@ One pause of 8 vCPUs took 293 ms, of which 272 passed between two of our command
 | Xen emulation changes the map of memory as a vCPU is written | It stays off |
 | A failure of ours inside QEMU | No thread is started, and nothing is allocated after the first move's preparation |
 
-[The tests](../../tests/qemu/test_qemu_vcpu_rounds.py) record every call to KVM of 20 vCPUs, over two moves, and compare it with that of QEMU's own rounds: the calls, their order, and every register, MSR and APIC but for the TSC.
+[The tests](../../tests/qemu/test_qemu_vcpu_rounds.py) record every call to KVM of 20 vCPUs, over two moves, and compare it with that of QEMU's own rounds: the calls, their order, and every register, MSR and APIC.
+They leave out the TSC, and two things that vary under QEMU's own rounds too: whether the processor calls x87 and SSE registers of zero in use, and the `MXCSR_MASK` that KVM then reads back. Bare ioctls show the second without QEMU.
 
 ## Wrong guesses
 - **That 7.2 would behave as 10.0.** Its load asks each vCPU to flush TCG's TLB, also under KVM. That woke them all, so each APIC went QEMU's way, rightly and slowly. A test that makes two vCPUs meet found it.
@@ -70,6 +71,8 @@ Of 50 ms with 255 vCPUs: 5 for QEMU's set-up and libvirt's turn, 5 to write the 
 
 Streaming would hide the writing and carrying behind the parse, and so gain about 10 ms with 255 vCPUs, 3 with 64 and nothing with 8 (inferred). But the destination checks the disks and the fence by the whole state before it loads any,
 and the source keeps the whole state before any leaves, so that the VM outlives its QEMU. Both would have to be undone, along with a new call, message and frame. So only the APICs overlap the parse.
+
+[The pause against QEMU's own](../measurements/pause-under-qemu.md) has the runs on a quiet machine.
 
 ## On a real host
 None of this ran on VMX or SVM, and this KVM has neither Hyper-V's features nor nesting. All that follows is inferred.
