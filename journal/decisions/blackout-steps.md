@@ -54,3 +54,9 @@ A second copy of the stop rule, to say why it had decided, would drift from the 
 returned a flag. On 1,000 seeds, the simulator's figures and counts of events were the same before and after.
 A move can make thousands of passes, and 24 entries are kept. The first four and the latest eight stay as they are. Between them, neighbours with the same
 decision are summed up first, so one broken log among 5,000 passes still shows.
+
+## Steps within a callback
+QEMU's pause callback flushes the disks, waits for libvirt, saves the devices and looks at the disks, and `explain` calls all of that stopping vCPUs and I/O. Each has another cure.
+[A patch](blackout-steps-within-callbacks.patch), which is **not applied**, lets a VMM name parts of a callback by `pageferry_note_step()`, and adds four steps: `source_manager`, `source_disk_check`, `fence_mark` and `destination_disk_check`.
+Their times are one more message that the agent asks for, since the one that there is cannot grow. The callback itself is not split: its order is what keeps a VM from running twice.
+On an earlier commit, the patch's unit tests and six system tests of QEMU's and libvirt's steps passed once. Lint, the tests with the last release and the other tests of `explain` have not run.
