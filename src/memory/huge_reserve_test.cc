@@ -41,7 +41,7 @@ TEST_F(HugeReserve, AllocatesNothing) {
 
 TEST_F(HugeReserve, FailsForMoreThanTheHostHas) {
   RegionFile file = region_->file();
-  file.bytes = kMaxVmBytes;
+  file.bytes = (::sysconf(_SC_PHYS_PAGES) * kBlockBytes / kGiB + 1) * kGiB;
   ASSERT_EQ(::ftruncate(file.fd.get(), static_cast<off_t>(file.bytes)), 0);
   EXPECT_FALSE(reserve_huge_pages(must(GuestMemory::map({&file, 1}))));
 }
