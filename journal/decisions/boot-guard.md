@@ -33,5 +33,9 @@ In about one seed of 9,000 it found a window that has always been there. After `
 - An agent that cannot write that a boot has found no fence now still treats that boot as unfenced. It used to admit it on silence.
 - An error of `readdir()` among the notices refuses a boot. It used to end the list.
 
+## Under AddressSanitizer
+The unit tests of the fence, the rule and `src/os` pass with ASan and UBSan. The system tests were only begun: 25 of `tests/boot_guard` passed before the run was stopped, and none of `tests/fence` was reached.
+A QEMU takes the instrumented adapter only if ASan's runtime is preloaded ahead of it. To preload that for all of pytest works, except in tests with the last release's agent, which then ends as it starts. The runtime should be given to QEMU alone.
+
 ## The parser of qcow2
 It runs inside QEMU, on images that tenants bring, and had no fuzzer. [The new one](../../lab/fuzz/qcow2.cc) builds a sound image, compares its digest with that of the same disk raw, and then damages it. We had seen by reading that the caller heard only of clusters with data. So four million entries that name one empty table of 2 MiB would have kept a thread reading 8 TB, with no way to stop it. The fuzzer's check for that failed at its first input. With that cured, 131,000 inputs in seven minutes found nothing under ASan and UBSan.

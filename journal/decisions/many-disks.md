@@ -26,7 +26,7 @@ The first guess was the 73 calls for each disk, and so that checks would have to
 
 Each number is one run. The third row also has the first work on the vCPUs' rounds, which was worth about 5 ms by the steps that it touches. The last two rows are within the noise of each other. By timers inside QEMU, the last removes 2 to 3 ms of steps on files and 9 on RBD.
 
-With 500 µs added to each call on a file, one run each took 2,631 ms before and 781 at the third row, against 500 for QEMU. With 64 qcow2 images it was 230 and 252 before and 175 at the second row, against 140 and 143.
+With 500 µs added to each call on a file, one run each took 2,631 ms before and 781 at the third row, against 500 for QEMU. With 64 qcow2 images it was 230 and 252 before and 175 at the second row, against 140 and 143. On a quiet machine, and before the last row, 64 qcow2 images took 150, 157 and 163 ms, against 152, 162 and 165.
 
 ## What keeps the checks as strong
 - **The first image's lock is taken alone.** Two VMMs that each took half of the locks would both let go, and might do so for ever. Only looks and flushes go to all images from the start.
