@@ -16,7 +16,7 @@ from support import (
 from support.relay import Relay, final_memory
 from support.staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
 from support.transfer.dirty_log import LOG, Precopy, await_hold, kept_blocks, logged
-from support.wire import CHUNK, Chunk, CleanRange
+from support.wire import CHUNK, Chunk, CleanRange, Patches
 
 PAGE_SIZES = ["4KiB", "2MiB"]
 # No vCPU of logged() writes here, so nothing makes up for a write that the mover loses.
@@ -29,6 +29,13 @@ def delivered_blocks(relay, offset):
     for frame in relay.delivered(Chunk):
         masks[frame.chunk] = masks.get(frame.chunk, 0) | frame.blocks
     return sum(mask.bit_count() for chunk, mask in masks.items() if chunk * CHUNK >= offset)
+
+
+def brings_the_quiet_chunk(frame):
+    """It may share a frame with the small pieces that the guest has written."""
+    if isinstance(frame, Patches):
+        return QUIET // CHUNK in memoryview(frame.updates).cast("Q")[::4]
+    return isinstance(frame, Chunk) and frame.chunk == QUIET // CHUNK
 
 
 def is_logging(guest):
@@ -232,9 +239,9 @@ def test_an_agent_that_dies_with_collected_bits_loses_no_write(rig, a, b, relay,
     if bits_with == "library":
         await_hold(guest, "collected", guest.release)
     if bits_with == "agent":
-        relay.hold(lambda frame: isinstance(frame, Chunk) and frame.chunk == QUIET >> 18)
+        relay.hold(brings_the_quiet_chunk)
         guest.release()
-        relay.wait_for_held(Chunk)
+        relay.wait_for_held((Chunk, Patches))
 
     a.kill()
     relay.cut()
@@ -282,9 +289,9 @@ def test_one_migration_survives_harm_at_every_point(rig, a, b, harm, page_size):
 @pytest.mark.parametrize("page_size", PAGE_SIZES)
 def test_blocks_and_news_that_are_lost_in_a_cut_go_again(rig, a, b, relay, page_size):
     move = Precopy(rig, a, b, relay, logged(page_size))
-    relay.hold(lambda frame: isinstance(frame, Chunk) and frame.chunk == QUIET >> 18)
+    relay.hold(brings_the_quiet_chunk)
     move.leaving.ask("refill", offset=QUIET)
-    relay.wait_for_held(Chunk)
+    relay.wait_for_held((Chunk, Patches))
     relay.cut()
     relay.hold(final_memory)
     move.switch_over()
