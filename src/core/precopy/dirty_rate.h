@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -15,14 +16,19 @@ class DirtyRate {
   void handle_pass(Duration length, uint64_t changed_bytes) {
     std::optional<Duration> before = std::exchange(last_length_, length);
     // On average, two sweeps reach a block the mean of their lengths apart.
-    if (before && *before + length > 0s) {
-      rate_ = Rate{static_cast<double>(changed_bytes) / to_seconds(*before + length) * 2};
-    }
+    if (!before || *before + length <= 0s) return;
+    double apart = to_seconds(*before + length) / 2;
+    double seen = static_cast<double>(changed_bytes) / apart;
+    double weight = rate_ ? std::min(1.0, apart / to_seconds(kShortestSample)) : 1;
+    rate_ = Rate{rate_.value_or(Rate()).bytes_per_second * (1 - weight) + seen * weight};
   }
 
   std::optional<Rate> get() const { return rate_; }
 
  private:
+  // Shorter passes overlap, and one by itself may show a third of the rate, or three times it.
+  static constexpr Duration kShortestSample = 20ms;
+
   std::optional<Duration> last_length_;
   std::optional<Rate> rate_;
 };
