@@ -35,6 +35,9 @@ The total time is mostly the first pass, which reads zeros for 18 to 25 s on the
 
 **The storm is avoided, and the blackout pays for it:** the pause now sends the rest. In full-size-rows that is 22 ms, which depend on what was written and not on the VM's size.
 
+**Shorter passes brought out a noisy measure.** While a manager's order was awaited, passes fell under a millisecond, and one of hundreds showed half of the true dirty rate.
+The link then seemed to have room for the database's log, which was put back: 1,900 faults for 20, in one simulated seed of four. The rate is now averaged over 20 ms, and none of eight seeds has that.
+
 ## What still grows with the VM
 The VMM reads its own bitmap, which has 24 MiB at 768 GiB. KVM's is as large, and has no index, so we gave the lab's stand-in none. That is the 5 ms of collecting, and its floor is about 2.5.
 The link idles meanwhile. Dirty blocks could be sent as each part is collected, but no block may be called clean before the whole log has come in without a failure. That would gain at most those 5 ms, and was not built.

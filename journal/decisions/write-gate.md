@@ -57,4 +57,4 @@ To have the longer lead in postcopy, each lane would have to be told its frame's
 
 ## What it does not cure
 - **A link that stalls or slows** is sent a window of bulk before any report can show it. The emulator is such a link: it read 3.5 to 45 ms late at its worst in these runs, and the worst moments of bulk ahead come with that, by inference. So these runs cannot show the gate's gain. Only the simulator does.
-- **Several sources** each have a gate of their own. [That bug](../bugs/transfer/several-sources-on-a-slowed-link.md) stands: of 1,000 seeds of `fast`, one had 10 MiB ahead of a fault, and one with four sources left the link a fifth idle, also without the gate.
+- **Several sources** each have a gate of their own. [That bug](../bugs/transfer/several-sources-on-a-slowed-link.md) stands: about one seed of `fast` in 4,000 has over 10 MiB ahead of a fault.

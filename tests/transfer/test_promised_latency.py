@@ -36,8 +36,8 @@ def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F81
 
 @known_issue("no source sees what the others have queued")
 def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link():
-    """About one seed in 500 shows it, and a change of the core's timing moves which."""
-    until_one_fails = "--family=fast --seed=1 --seeds=4000 --failures=1 --jobs=4".split()
+    """Seed 3888 is the only one of the first 4,000, and a change of the core's timing moves it."""
+    until_one_fails = "--family=fast --seed=3888 --seeds=4000 --failures=1 --jobs=4".split()
     done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
     assert done.returncode == 0 or b'breaks "bulk ahead"' in done.stdout + done.stderr
     with the_known_issue():

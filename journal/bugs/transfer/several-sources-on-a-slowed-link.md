@@ -1,6 +1,6 @@
 # Several sources on a link that has slowed down put too much bulk ahead of a fault
 
-**Partly fixed.** About one seed in 500 still fails, where 11 of 320 did. But for the last section, the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
+**Partly fixed.** About one seed in 4,000 still fails, where 11 of 320 did. But for the last section, the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
 
 To prove the bound on bulk at 50 and 100 Gbit, we wrote a family of seeds, `fast`. A third of its runs have a source for each VM, and in a third the link drops to 25 Gbit.
 No older family has both. Of its first 100 seeds, 14, 23, 55 and 65 had 593 to 1,305 KiB ahead of a fault, over 50 ms after the drop. All four have both.
@@ -34,5 +34,15 @@ Four have two sources on a link of 100 Gbit that has not slowed, and 519 to 649 
 
 **An attempt.** We let no more than 128 KiB stand. That mended the four, but of the first 1,500 seeds two still failed where four had, by 578 and 614 KiB after a drop.
 It was not kept: real threads are late by more than the 10 µs that it leaves, and we could not measure what that costs on such a link.
+
+## After the write gate
+Of the 651 seeds with several sources among the first 4,000, only 3888 breaks the bound, with 14 MiB just after a drop. That looks like the second cause, which is still open. We did not find out which change cured the small excesses.
+
+Changes of timing also brought out seeds that left the link a fifth idle, for two reasons. Both are mended, and their seeds are kept.
+
+| cause | cure | |
+| --- | --- | --- |
+| The rate climbed back by 32 KiB a round, however fast the link | Steps grow with the rate, as the bound does | Of 125 seeds with a drop, the least busy had 88.8% for 80.5 |
+| A source that had taken its fellows for tenants kept to half of the link after they had left | It looks again once its grant is whole | Seeds 3595 and 3789: 94 and 97% for 81 and 79 |
 
 `test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link` is expected to fail.
