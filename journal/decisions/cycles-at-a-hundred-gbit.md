@@ -58,6 +58,17 @@ Built on Debian 13, with OpenSSL 3.5 and ipsec-mb 2.0. The last two rows stand f
 
 A star marks a run in which the host stole 4 to 5%. **Our own records stay:** they save 16 to 18% of busy-2m's CPU time, and had to save 15%.
 
+## Against QEMU 10's multifd
+`./dev trial roofline --cores 8 --only first-pass --only qemu --runs 3 --memory 4GiB`, over bare loopback, with VAES and AVX-512:
+
+| | Gbit, median | worst | cores | cycles a byte |
+| --- | --- | --- | --- | --- |
+| **Our first pass, with TLS** | 87.4 | 85.0 | 6.9/4.6 | 1.97/1.30 |
+| multifd with TLS | 24.1 | 22.4 | 7.1/6.5 | 7.32/6.70 |
+| multifd without | 95.1 | 94.6 | 4.9/2.6 | 1.28/0.69 |
+
+That is 3.6 times its rate with TLS, and 0.92 of its rate without. Ours is paced to a link of 100 Gbit.
+
 ## Many VMs on few cores
 fast-drain carried 50 to 60 Gbit on six cores while its huge pages moved, and 20 to 25 for the last third of its time, when only VMs on small pages were left. The destination was then full.
 It is the kernel that takes this time, to allocate shared memory. A small program filled a memfd from several threads:
@@ -70,8 +81,9 @@ It is the kernel that takes this time, to allocate shared memory. A small progra
 | `fallocate`, populate, and copy | 2.8, at 12 | 9.3, at 12 |
 
 Unmapping adds 0.4 to 0.9 to all but `pwrite`. That and `fallocate` take the file's lock, so they do not scale. Nothing was changed.
+The whole drain took 5.8 s with b1b81e6d and 4.3 s with zeroing beside the pass, in one run each. No lane dropped in either.
 The floor is about 5 µs for each small page, which is a third of the destination's time in that drain.
 
 ## Not tried
-- Allocating the small pages of a VM that has no holes while it waits for its turn. The destination had 1.5 cores to spare meanwhile, which would do half of that work.
+- Allocating the small pages of a VM that has no holes while it waits for its turn. The destination had 1.5 cores to spare meanwhile, which would do half of that work. [small-pages-while-waiting.patch](small-pages-while-waiting.patch) is a draft that was never compiled.
 - Zero-copy sends. They would save up to an eighth of the source's time, but loopback copies anyway, so only a real NIC can show it.

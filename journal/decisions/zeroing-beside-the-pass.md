@@ -26,6 +26,9 @@ A star marks a run in which the host stole 4 to 5% of the cores.
 
 **Holding the pause at the destination**, by not answering `will_pause`, needed no new field. But it does nothing for the lanes, and would have replayed old news to a step that cannot be undone.
 
+On a Zen 3 with the slow cipher, fast-move took 3.6, 4.3\* and 5.6\* s with this change and the faster data path, against 6.0\*, 5.9 and 8.3\* with b1b81e6d. On four cores it took 7.4, 7.1 and 8.4\*, against 12.0\*, 9.3\* and 11.0.
+There a star marks a void run.
+
 ## What is still refused at once
 A shared mapping without `MAP_NORESERVE` reserves the file's pages, and the reservation outlasts the mapping. It is for no NUMA node, so the free pages of the VM's nodes are counted too.
 If either falls short, that is no refusal, since a host may make huge pages on demand. All pages are then allocated first, as before, with the same error.
