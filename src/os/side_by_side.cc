@@ -44,7 +44,7 @@ class Pool {
 
   // Each worker calls for two more. So quick steps are over before many threads have been woken,
   // and slow ones have them all after a few rounds.
-  void work_on(Batch& batch, ScopedLock& lock) PF_REQUIRES(mutex_) {
+  void work_on(Batch& batch, std::unique_lock<std::mutex>& lock) PF_REQUIRES(mutex_) {
     ++batch.workers;
     const size_t first = batch.next++;
     const size_t wanted = is_ending_ ? 0 : std::min<size_t>(batch.untaken(), 2);

@@ -71,7 +71,7 @@ Result<NovaHost> Courier::carry(const NovaErrand& errand, Endings& endings) {
 }
 
 Result<NovaService> Courier::tend_service(const NovaErrand& errand) {
-  const NovaService service = PF_TRY(find_service(api_, errand.host));
+  NovaService service = PF_TRY(find_service(api_, errand.host));
   bool disables = errand.disabled == true && !service.stays_disabled();
   bool enables = errand.disabled == false && service.status == NovaService::Status::kDisabledByUs;
   if (!disables && !enables) return service;
