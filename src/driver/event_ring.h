@@ -83,7 +83,10 @@ class EventRing {
     PF_CHECK(std::has_single_bit(capacity));
   }
 
-  void add(const TraceEvent& event) {
+  // ThreadSanitizer would keep a vector clock for each word that is released here, which takes
+  // gigabytes, from an allocator on which realtime threads spin. The ring has only atomics, so
+  // there is no race for it to find.
+  [[gnu::no_sanitize_thread]] void add(const TraceEvent& event) {
     Slot& slot = slots_[added_.fetch_add(1, std::memory_order_relaxed) & (slots_.size() - 1)];
     auto words = std::bit_cast<Words>(event);
     slot[0].store(kBeingWritten, std::memory_order_relaxed);
@@ -109,7 +112,7 @@ class EventRing {
   // The first word is the time. It is written last, and guards the others as in a sequence lock.
   static constexpr uint64_t kBeingWritten = 0;
 
-  static std::optional<TraceEvent> read(const Slot& slot) {
+  [[gnu::no_sanitize_thread]] static std::optional<TraceEvent> read(const Slot& slot) {
     Words words;
     for (size_t i = 0; i < words.size(); ++i) words[i] = slot[i].load(std::memory_order_acquire);
     if (words[0] == kBeingWritten || words[0] != slot[0].load(std::memory_order_relaxed)) return {};
