@@ -58,6 +58,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [staffing](staffing.md): waking only as many lanes as the link needs saved no CPU time, and was left out.
 - [sleeping-cores](sleeping-cores.md): idle cores sleep lightly in postcopy, but do not spin.
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
+- [direct-path](direct-path.md): why faults keep one path through the source's core, with shorter turns and an even spread over the lanes.
 - [the-destination-in-a-storm](the-destination-in-a-storm.md): one thread for traps and requests, four turns at the lock for a frame, and who repeats a request.
 
 ## Surviving failures

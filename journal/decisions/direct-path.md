@@ -4,7 +4,7 @@
 of the time, eight threads waited for it, and the link was 55 to 65% busy. A prototype that went around the lock had 3.9 ms.
 
 **Choice.** Faults keep their one path, through the core. Its turns are now fewer and shorter, and a storm is spread evenly over the lanes. The direct path was not built,
-since the slowest faults no longer spend their time at that lock. **5 ms in every run is not yet shown.**
+since the slowest faults no longer spend their time at that lock. **5 ms in every run is not yet shown:** [what ships](../measurements/where-the-time-goes.md) had 4.2 to 4.3 ms on thin-storm, and 5.0 to 5.4 on small pages.
 [The prototype](direct-path-prototype.patch) applies to 78979d0c. [The trial](direct-path-trial.patch) has the switches, and the script that splits faults into stages.
 It goes on top of [the patch that rests bulk](direct-path-resting-bulk.patch), and may need a hand to apply.
 

@@ -11,7 +11,28 @@ All ran on one machine of 32 cores. Separate machines were not borrowed for this
 **The method.** `./dev bench FILE --report` has the guest's own times, each agent's CPU time, and what `pageferry explain` measured of the link
 and of the ten slowest faults. The fleet's figures come from the hosts' records of `./dev bench fleet --keep-logs`, in hours of the fleet's own time.
 
-## Before the direct path: d7f2b579
+## After shorter turns, an even spread and zeroing beside the pass: c8127a15
+In turn with b1b81e6d, on a quiet EPYC with VAES and no AVX-512. c8127a15 was built against ipsec-mb 2.0, and the release against Debian 12's 1.3, so the
+gains at 100 Gbit include the cipher's. The last three rows ran once, and without the release. Every run was right in every byte. A star marks a void run.
+These runs kept no account of causes, and the fleet was not run again.
+
+| job | b1b81e6d | c8127a15 | limit | typical; slowest | what stands in the way |
+| --- | --- | --- | --- | --- | --- |
+| thin-storm, p99 ms | 34.1, 37.7, 30.0 | 4.28, 4.26, 4.18 | 3.8 | 2.9; 5.7, 10.1, 10.8 | In [a trial of the spread](../decisions/direct-path.md), the slowest mostly waited in the link's queue |
+| small-page-storm, p99 ms | 21.5, 20.9, 20.6 | 5.03, 5.34, 5.43 | 3.6 | 2.1; 11.2, 10.3, 10.1 | No better than the 4.8 to 5.2 [of 7f5b24f5](data-path-against-the-release.md). Placing at the destination, and [bulk that takes the vCPUs' cores](six-more-storms.md) |
+| storm-silence, slowest ms | 59, 61, 56 | 11.5, 9.6, 12.7 | | 3.0 | |
+| busy-2m, p99 ms | 3.16, 3.42, 3.18 | 3.11, 3.53, 3.22 | 2.2 | 1.8; 7.1, 5.4, 7.6 | One run had 1,466 KiB of bulk ahead, and the others 307. The release had 468 to 594. Not traced |
+| busy-2m, CPU s of both hosts | 104, 101, 101 | 93, 95, 87 | | | All of the gain is the destination's. The source used 57, 58, 53 against 58, 56, 56 |
+| fast-move, total s | 6.42\*, 5.59, 5.85 | 3.24, 3.29, 3.01 | 2.1 | | [Eight full cores](../decisions/cycles-at-a-hundred-gbit.md), at 65 to 71 Gbit |
+| fast-busy-2m, postcopy s | 5.67, 4.97, 4.95 | 3.68, 3.87, 3.45 | 2.1 | | The same |
+| fast-busy-2m, p99 ms | 13.1, 6.0, 10.9 | 3.3, 3.4, 2.1 | 0.6 | 1.4; 11.1, 6.9, 3.9 | |
+| full-size | | p99 2.3 ms of 12 faults, pause 38 ms, 32.7 s | 1.6 ms; 12 s | 1.5; 2.3 | Precopy converges, so there is no storm |
+| full-size-rows | | p99 8.1 ms of 2,140\*, pause 43 ms, 32.2 s | 1.6 ms; 12 s | 2.2; 11.2 | It still ends in a storm of patches |
+| big-database | | p99 2.3 ms of 17, pause 25 ms, 25.3 s | 1.6 ms; 16.5 s | 1.3; 2.3 | |
+
+Four other batches on these machines were mostly void, since their hosts stole up to a third of the cores' time. Under such steal thin-storm had 8 to 70 ms.
+
+## Before: d7f2b579
 On a quiet EPYC without AVX-512, with TLS. full-size ran three times, and the others once. A star marks a void run.
 
 | job | took | limit, and how it is counted | half, 90% and the last were done after | where the time went | why the last were last |

@@ -22,7 +22,7 @@ def play(start, name, **scenario):
     return report_of(runner)
 
 
-@known_issue("a fall of the link's rate takes time to find")
+@known_issue("a link can stall, and a fall of its rate takes time to find")
 def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F811
     fall = {"at": "switchover", "do": "throttle", "gbit": 0.1, "for_ms": 100}
     falls = [fall | {"after_ms": ms} for ms in range(200, 3000, 300)]
@@ -40,6 +40,16 @@ def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link
     until_one_fails = "--family=fast --seed=3888 --seeds=4000 --failures=1 --jobs=4".split()
     done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
     assert done.returncode == 0 or b'breaks "bulk ahead"' in done.stdout + done.stderr
+    with the_known_issue():
+        assert done.returncode == 0
+
+
+@known_issue("a source that is slow to read its lanes takes their lateness for the link's")
+def test_a_starved_source_finds_the_links_true_rate():
+    """About one seed in 300 shows it, and a change of the core's timing moves which."""
+    until_one_fails = "--family=starved --seed=655445431 --seeds=2000 --failures=1 --jobs=4".split()
+    done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
+    assert done.returncode == 0 or b'breaks "true rate"' in done.stdout + done.stderr
     with the_known_issue():
         assert done.returncode == 0
 
