@@ -34,6 +34,13 @@ def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F81
         assert max(report["link"]["bulk_ahead_max_kib"] for report in reports) <= 512
 
 
+def test_the_simulators_first_seeds_on_a_fast_link_keep_every_promise():
+    """They are no range of seeds.txt, since the soak would then draw the known issue below."""
+    seeds = "--family=fast --seed=1 --seeds=500 --jobs=4".split()
+    done = subprocess.run([PROGRAMS / "pageferry-sim", *seeds], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout
+
+
 @known_issue("no source sees what the others have queued")
 def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link():
     """Seed 3888 is the only one of the first 4,000, and a change of the core's timing moves it."""

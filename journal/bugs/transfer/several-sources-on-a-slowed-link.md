@@ -38,6 +38,8 @@ It was not kept: real threads are late by more than the 10 µs that it leaves, a
 ## After the write gate
 Of the 651 seeds with several sources among the first 4,000, only 3888 breaks the bound, with 14 MiB just after a drop. That looks like the second cause, which is still open. We did not find out which change cured the small excesses.
 
+One round of fresh seeds found another, 752759575, also with 14 MiB. d7f2b579 fails that seed with 1.7 MiB, so the worst case may have grown. The family stays out of the soak until this is cured.
+
 Changes of timing also brought out seeds that left the link a fifth idle, for two reasons. Both are mended, and their seeds are kept.
 
 | cause | cure | |
