@@ -21,6 +21,7 @@ from support.reporting.planted_delays import (
 )
 
 planted = support.reporting.planted_delays.planted
+one_urgent_lane = support.reporting.planted_delays.one_urgent_lane
 
 pytestmark = pytest.mark.own_cores
 # No later fault can be slower by chance.
@@ -71,14 +72,14 @@ def test_a_held_lock(rig, planted, b):
     move.assert_blames("lock", "source")
 
 
-def test_slow_hashing(rig, planted, b):
+def test_slow_hashing(rig, one_urgent_lane, planted, b):
     move = RewrittenMove(rig, planted("a"), b)
     move.a.plant("hashing spins")
     move.run()
     move.assert_blames_work("comparing")
 
 
-def test_slow_hashing_while_bulk_is_late(rig, planted, b, request):
+def test_slow_hashing_while_bulk_is_late(rig, one_urgent_lane, planted, b, request):
     relay = Relay(a := planted("a"), b)
     request.addfinalizer(relay.close)
     relay.hold(final_memory, "bulk")

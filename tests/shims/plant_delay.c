@@ -1,6 +1,9 @@
 // Preloaded into an agent, this delays one of its threads once, as soon as the file named by $PLANT
 // holds an order such as "hashing sleeps 1000". That is a place, "sleeps" or "spins", and a time in
 // milliseconds. It removes the file when it does so.
+//
+// Another lane would take over the faults of one that is delayed in hashing. So for as long as that
+// delay lasts, the other lanes that send are kept from the lock of the migration's core.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -8,6 +11,7 @@
 #include <linux/userfaultfd.h>
 #include <pthread.h>
 #include <stdarg.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -22,6 +26,16 @@ static double cpu_ms(void) {
   return used.tv_sec * 1e3 + used.tv_nsec / 1e6;
 }
 
+static bool holds_other_lanes;
+
+// Of the calling thread, or -1.
+static int send_lane(void) {
+  char thread[16];
+  int lane = -1;
+  if (prctl(PR_GET_NAME, thread) == 0) sscanf(thread, "send-%d", &lane);
+  return lane;
+}
+
 static void pass(const char* place) {
   FILE* file = fopen(getenv("PLANT"), "re");
   if (file == NULL) return;
@@ -30,14 +44,17 @@ static void pass(const char* place) {
   int words = fscanf(file, "%15s %15s %d", where, how, &ms);
   fclose(file);
   if (words != 3 || strcmp(where, place) != 0 || unlink(getenv("PLANT")) != 0) return;
+  __atomic_store_n(&holds_other_lanes, strcmp(place, "hashing") == 0, __ATOMIC_RELAXED);
   if (strcmp(how, "sleeps") == 0) usleep(ms * 1000);
   for (double end = cpu_ms() + ms; strcmp(how, "spins") == 0 && cpu_ms() < end;) continue;
+  __atomic_store_n(&holds_other_lanes, false, __ATOMIC_RELAXED);
 }
 
 // The agent tries only the lock of a migration's core, which its observer takes fifty times a
-// second.
+// second. Lanes try it before they wait for it.
 int pthread_mutex_trylock(pthread_mutex_t* mutex) {
   int (*next)(pthread_mutex_t*) = dlsym(RTLD_NEXT, "pthread_mutex_trylock");
+  while (__atomic_load_n(&holds_other_lanes, __ATOMIC_RELAXED) && send_lane() >= 0) usleep(10000);
   int error = next(mutex);
   char thread[16];
   if (error == 0 && prctl(PR_GET_NAME, thread) == 0 && strcmp(thread, "observer") == 0)
@@ -61,10 +78,8 @@ static ghash_t ghash;
 static void delayed_ghash(const struct gcm_key_data* key, const void* data, const uint64_t bytes,
                           void* tag, const uint64_t tag_bytes) {
   // Urgent lanes are the first eight. Bulk that is held up would only be taken from its lane.
-  char thread[16];
-  int lane = 0;
-  if (prctl(PR_GET_NAME, thread) == 0 && sscanf(thread, "send-%d", &lane) == 1 && lane < 8)
-    pass("hashing");
+  int lane = send_lane();
+  if (lane >= 0 && lane < 8) pass("hashing");
   __atomic_load_n(&ghash, __ATOMIC_RELAXED)(key, data, bytes, tag, tag_bytes);
 }
 

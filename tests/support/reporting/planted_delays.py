@@ -99,6 +99,15 @@ def planted(rig):
     return make
 
 
+@pytest.fixture
+def one_urgent_lane(rig):
+    """For a delay in hashing: the lanes that the shim holds meanwhile then have none of the page.
+
+    It has to be asked for before any host.
+    """
+    rig.config["link.urgent_lanes"] = 1
+
+
 class RewrittenMove(Move):
     """All of its memory has to be compared after the pause."""
 
