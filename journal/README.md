@@ -13,6 +13,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [An operator's own command can order postcopy behind a manager's back](bugs/ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](bugs/ownership/restore-on-old-disks-is-refused.md): open.
 - [The trial of the packages once found a domain not running](bugs/tests/package-trial-found-a-domain-not-running.md): open.
+- [A huge page waits a little too long beside faults on small pages](bugs/transfer/huge-page-waits-beside-small-ones.md): open.
 - [A starved source takes the link for slower than it is](bugs/transfer/starved-source-underrates-the-link.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](bugs/transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](bugs/fleet/clocks-decided-which-moves-count.md): partly fixed.
@@ -59,7 +60,7 @@ Each has a page: how it showed, its cause, its cure, what that cost, and its tes
 - [On a path of over 200 ms, healthy lanes were given up again and again](bugs/transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](bugs/transfer/several-sources-on-a-slowed-link.md): partly fixed.
 
-All bugs, by area: [fleet](bugs/fleet/README.md) (135), [libvirt](bugs/libvirt/README.md) (67), [ownership](bugs/ownership/README.md) (153), [qemu](bugs/qemu/README.md) (87), [reporting](bugs/reporting/README.md) (69), [security](bugs/security/README.md) (31), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (26), [transfer](bugs/transfer/README.md) (57).
+All bugs, by area: [fleet](bugs/fleet/README.md) (135), [libvirt](bugs/libvirt/README.md) (67), [ownership](bugs/ownership/README.md) (153), [qemu](bugs/qemu/README.md) (87), [reporting](bugs/reporting/README.md) (69), [security](bugs/security/README.md) (31), [service](bugs/service/README.md) (50), [tests](bugs/tests/README.md) (26), [transfer](bugs/transfer/README.md) (58).
 <!-- to here -->
 
 ## The rest

@@ -73,3 +73,8 @@ The simulator gives thin-storm 3.8 to 3.9 ms either way. So they show no gain by
 `./dev chaos --peaks` cuts the urgent channel, and within 12 ms the lanes that its pages are sent again on. 40 of 42 episodes kept every promise, and 35 of 37 runs of its test on two crowded cores. Its test passed once each in the release build and under both sanitizers.
 The four others all fell into one minute in which some 260 busy threads had ten cores. The link's emulator has ordinary priority, and lanes heard nothing through it for 200 ms, again and again. Two moves then failed in precopy, before any fault
 had been injected, and their VMs stayed. Two completed only after the test had given up at 60 s, so their memory may not have been compared, and we did not keep their whole records. We take that for the lab's starvation, and have not reproduced it.
+
+## Faults that the source cannot account for
+Under ThreadSanitizer on crowded cores, `explain` lacks the source's part of some faults, and test_explain.py then fails: 2 of 6 runs. The destination traces a frame of patches by its whole extent,
+and so names frames that lack the page. The second commit of [the patch](tracing-patches-by-runs.patch) cures that. The first is for a race that was only suspected: alone it left 4 of 18 runs failing, and it has not run against an older peer.
+Neither is merged. The simulator's check of the second drew [a failing seed](../bugs/transfer/huge-page-waits-beside-small-ones.md), which has to be cured first.

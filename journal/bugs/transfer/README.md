@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [A huge page waits a little too long beside faults on small pages](huge-page-waits-beside-small-ones.md) | open |
 | [A starved source takes the link for slower than it is](starved-source-underrates-the-link.md) | open |
 | [Four moves on two cores lost lanes for minutes, on a crowded machine](two-cores-on-a-crowded-machine.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
