@@ -27,7 +27,7 @@ class Vmm:
         words = Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")
         self.name, self._booted = words[words.index("--name") + 1], "--regions" in words
         # It has memory that the VM cannot do without from when it runs it until it has moved.
-        self.is_needed = False
+        self.is_needed, self.latest = False, None
         self._connection, self._note, self._answers = connection, note, queue.SimpleQueue()
         threading.Thread(target=self._listen, daemon=True).start()
 
@@ -40,8 +40,10 @@ class Vmm:
                     continue
                 self.is_needed |= what == "resumed" or (what == "ready" and self._booted)
                 self.is_needed &= what not in ("moved", "discarded")
-                self._note(what, vm=self.name, at_ns=event["at_ns"])
+                self._note(what, vm=self.name, at_ns=event["at_ns"], runs=event.get("runs"))
+                self.latest = what
         self.is_needed = False
+        self._answers.put({"event": "error", "message": "it has exited"})
 
     def tell(self, **command):
         """Returns the answer, once the command has been obeyed."""

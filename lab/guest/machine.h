@@ -36,6 +36,8 @@ class Machine {
   std::vector<std::byte> save(size_t min_bytes);
   Result<> load(std::span<const std::byte> state);
   void resume();
+  // How often the VM has been resumed, here and on its way here. Only for resume()'s caller.
+  uint64_t runs() const { return runs_; }
   // Begins the `after` phase, in the copy that runs the VM when a migration is over.
   void end_migration();
 
