@@ -34,3 +34,4 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [leads-of-the-last-testers](leads-of-the-last-testers.md): what they saw, and nobody followed up.
 - [cures-from-the-other-side](cures-from-the-other-side.md): plain use of the cures of b1b81e6d's bugs, and a second reading of the tests that they restaged.
 - [data-path-against-the-release](data-path-against-the-release.md): five scenarios on the faster data path, in turn with b1b81e6d.
+- [power-cuts-on-separate-machines](power-cuts-on-separate-machines.md): rollouts and `virsh migrate` under power cuts, partitions and stepped clocks.

@@ -7,6 +7,7 @@ happened, by the recorder's monotonic clock. One entry is *before* another only 
 import bisect
 import functools
 import math
+import operator
 from collections import defaultdict
 from pathlib import Path
 from types import SimpleNamespace as Entry
@@ -106,7 +107,7 @@ class Story:
     def next(self, entry: Entry, *events: str) -> Entry | None:
         """The first of those events of the entry's VM from then on, in the same boot."""
         later = (e for e in self.of(*events, vm=entry.vm, boot=entry.boot) if e.at >= entry.at)
-        return next(iter(sorted(later, key=lambda entry: entry.at)), None)
+        return min(later, key=operator.attrgetter("at"), default=None)
 
     def arrival(self, move: Entry) -> Entry | None:
         """The resume at a move's destination, if there was one."""
