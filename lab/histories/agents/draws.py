@@ -8,10 +8,12 @@ from rig.units import GiB, KiB, MiB
 # widows: a small crowd, in most of whose moves the source's VMM dies in the pause.
 # unseen: as widows, and something happens that one of the hosts cannot see.
 # supervised: a crowd with fences on storage that fails, second boots, and guests that power off.
+# peak: a storm of 300 vCPUs meets a barrage of faults. turns: seven VMs queue for two hosts' links.
+# fast: the agents are told of 100 Gbit, and faults come while the destination zeroes its pages.
 SHAPES = dict(crowd=10, storm=3, opened=3, ranges=4, giant=2, large=0, far=3, narrow=3, widows=6)
-SHAPES |= dict(unseen=0, supervised=0)
+SHAPES |= dict(unseen=0, supervised=0, peak=0, turns=0, fast=0)
 UNTRACKED_WRITES, ALLOW_LENDING, TRACKED_WRITES = 2, 4, 8
-BIG_SHAPES = ("ranges", "large", "giant")
+BIG_SHAPES = ("ranges", "large", "giant", "fast")
 FAULTS = dict(
     kill=8,
     kill_twice=2,
@@ -138,6 +140,8 @@ SUPERVISED_AIMS = [
     (5, [("time", "shut_down", None)]),
     (0, [("resume", "shut_down", None)]),
 ]
+PEAK_AIMS = [(passes, [("resume", "barrage", None)]) for passes in (0, 0, 1)]
+FAST_AIMS = [("any", [("time", "while_zeroing", None)])] * 2 + [(None, [])]
 # A restarted destination does not know what is mapped, and so opens every sealed run.
 # What was set aside is then still missing.
 OPENING_AIMS = [
@@ -162,15 +166,19 @@ def draw_setting(rnd, shape):
     mbit = {
         "crowd": rnd.choice([1000, 2000, 4000]),
         "storm": rnd.choice([400, 1000]),
+        "peak": 400,
         "opened": 1000,
         "widows": 2000,
         "ranges": 6000,
         "large": 8000,
         "giant": 8000,
         "far": 1000,
+        "turns": rnd.choice([400, 1000]),
+        "fast": 100_000,
         "narrow": rnd.choice([20, 50]),
     }[shape]
     impatient = rnd.random() < (0.5 if shape == "widows" else 0.3) and shape not in ("giant", "far")
+    impatient &= shape != "peak"
     config = {
         "link.rate": f"{int(mbit * rnd.choice([0.95, 0.95, 0.95, 0.5, 3]))}Mbit",
         "log_level": "debug",
@@ -198,7 +206,7 @@ def draw_setting(rnd, shape):
         config |= {"lending.least_budget": "2MiB", "lending.budget_percent": 1}
     if shape == "narrow":
         config["link.rate"] = f"{mbit * rnd.choice([1, 3, 50])}Mbit"
-    defaults = rnd.random() < 0.25 and shape != "opened"
+    defaults = rnd.random() < 0.25 and shape not in ("opened", "turns", "fast")
     if defaults:
         config, impatient = dict(launcher=config["launcher"]), False
     return dict(
@@ -211,14 +219,17 @@ def draw_setting(rnd, shape):
         config=config,
         plain=rnd.random() < 0.25,
         realtime_cores=rnd.choice([0, 0, 0, 1, 1, 2]) * (not defaults),
-        hosts=rnd.choice([3, 3, 4]) if shape in ("crowd", "widows") else rnd.choice([2, 3]),
+        hosts=rnd.choice(dict(crowd=[3, 3, 4], widows=[3, 3, 4], turns=[2]).get(shape, [2, 3])),
         vms={
             "crowd": rnd.choice([3, 4, 5]),
             "widows": rnd.choice([2, 3]),
             "storm": 2,
+            "peak": 1,
             "opened": rnd.choice([1, 2]),
             "ranges": rnd.choice([1, 2]),
             "large": 1,
+            "turns": 7,
+            "fast": 1,
             "giant": 1,
             "far": rnd.choice([2, 3]),
             "narrow": rnd.choice([1, 2]),
@@ -245,7 +256,7 @@ def draw_vm(rnd, setting):
         regions = [rnd.choice([huge(5, 12), small(2500, 6000)])]
     elif shape == "opened":
         regions = [huge(30, 50)] + extras
-    elif shape == "large":
+    elif shape in ("large", "fast"):
         regions = [huge(520, 1100)] + extras
     elif shape == "ranges":
         regions = [huge(100 // setting["vms"], 400 // setting["vms"])] + extras
@@ -274,6 +285,10 @@ def draw_vm(rnd, setting):
     )
     if shape in ("narrow", "far"):
         spec["state_bytes"] = min(spec["state_bytes"], 100_000)
+    if shape == "fast":
+        spec |= dict(hot_percent=rnd.choice([10, 30, 100]))
+    if shape == "peak":
+        spec |= dict(vcpus=300, think_us=rnd.choice([30_000, 120_000]), thin=0, ring_mib=0)
     if shape == "opened":
         # A ring that takes most of the link is set aside, and the rest converges.
         spec |= dict(

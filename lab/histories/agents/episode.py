@@ -49,8 +49,10 @@ class Vm:
         world.vms[name] = self
 
     def start(self, host, how, folder=None):
+        programs = self.world.draw_programs()
         environment = os.environ | {
             **self.variables,
+            "LD_LIBRARY_PATH": str(programs.parent / "lib"),
             "PAGEFERRY_VM": self.name,
             "PAGEFERRY_VMM_SOCKET": f"{host.home}/vmm",
         }
@@ -61,6 +63,8 @@ class Vm:
                 stderr=log,
             )
         self.world.spawn(process.wait, joined=False)
+        if programs != self.world.programs:
+            self.world.note("old_library", g=process.pid)
         guest = until(lambda: self.world.guests.get(process.pid), 60, 0.001)
         until(lambda: guest.has("attached") or not guest.alive, 300, 0.002)
         return guest
@@ -205,7 +209,7 @@ class Vm:
         time.sleep(0.3)
 
 
-def main(folder, programs, seed, seconds, shape, plant, forced, cores):
+def main(folder, programs, released, seed, seconds, shape, plant, forced, cores):
     rnd = random.Random(seed)
     setting = draw_setting(rnd, shape)
     for key, value in forced.items():
@@ -217,7 +221,7 @@ def main(folder, programs, seed, seconds, shape, plant, forced, cores):
             "migration.peer_timeout": "200s",
             "migration.pause_timeout": "200s",
         }
-    world = World(folder, programs)
+    world = World(folder, programs, released)
     world.vms = {}
     world.on_hello = lambda guest, incoming: world.vms[guest.vm].greet(guest, incoming)
     world.note("episode", seed=seed, plant=plant, unix=time.time(), **setting)

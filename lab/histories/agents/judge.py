@@ -49,6 +49,8 @@ PROMISES = {
     49: "list --vms is true",
     53: "one channel serves faults",
     54: "damage on the wire is not taken in",
+    93: "the audit finds no stale memory",
+    94: "a move that awaits its turn sends nothing",
 }
 PHASES = [
     "PHASE_UNSPECIFIED",
@@ -306,6 +308,8 @@ class Judge:
                 self.attempts,
                 self.precopy,
                 self.rate,
+                self.audit,
+                self.turns,
                 self.blackout,
                 self.explanations,
             ):
@@ -545,6 +549,13 @@ class Judge:
             e.get("opened_bytes") and e["pages_not_here"] for e in m.there
         )
         self.tally.update(f"faults in {f['phase']}" for f in m.faults if f["move"] == m.number)
+        self.tally.update(e["what"] for e in self.r.by_move[m.number] if e["e"] == "moment")
+        starts = [e for e in self.r.of["agent_started"] if e["host"] in m.seen and e["t"] < m.over]
+        before = {e["host"]: e.get("is_old") for e in starts if e["t"] < m.began}
+        during = {(e["host"], e.get("is_old")) for e in starts if e["t"] >= m.began}
+        self.tally["moves between releases"] += len(set(before.values())) > 1
+        self.tally["rollbacks in mid-move"] += any(old and not before[h] for h, old in during)
+        self.tally["upgrades in mid-move"] += any(before[h] and not old for h, old in during)
         loaded = first(m.there, what="return", name="load", failed=0)
         if not first(m.waits, what="ends", done=True) or m.refused:
             return
@@ -1276,6 +1287,22 @@ class Judge:
                     f"{sent} bytes were sent where the cap allows {allowed:.0f}",
                 )
             last = before[-1], s
+
+    def audit(self, m):
+        """The guest's log misses no write in silence, so the audit has nothing to find."""
+        audits = {s.get("audit") for s in m.seen[m.source]}
+        is_stale = "AUDIT_STALE" in audits or any(op["code"] == 18 for op in m.ops)
+        self.hold(93, not is_stale, m, "stale memory was reported", "AUDIT_CLEAN" in audits)
+
+    def turns(self, m):
+        shown = [s for s in m.seen[m.source] if not s["watch"]]
+        self.tally["moves that awaited a turn"] += any(s.get("awaits_turn") for s in shown)
+        waiting = [s for s in shown if s.get("awaits_turn")]
+        # A new agent queues again, with what the last had sent.
+        for s in waiting:
+            if not self.r.restarts(m.source, m.began, s["t"]):
+                sent = int(s["transferred_bytes"])
+                self.hold(94, not sent, m, f"it awaits its turn, and has sent {sent} bytes")
 
     def blackout(self, m):
         """A host may give no figure, but none that is too short. A source may say "at least"."""

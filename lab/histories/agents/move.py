@@ -12,8 +12,9 @@ import time
 
 from rig import keepers
 
-from . import supervisor
+from . import moments, supervisor
 from .draws import AIMS, BIG_SHAPES, FAULTS, OPENING_AIMS, SUPERVISED_AIMS, UNSEEN_AIMS, WIDOW_AIMS
+from .draws import FAST_AIMS, PEAK_AIMS
 from .world import last_json, now, until
 
 ENDLESS = 1_000_000
@@ -63,6 +64,10 @@ class Move:
             passes, self.aims = rnd.choice(UNSEEN_AIMS)
         if vm.setting["shape"] == "supervised":
             passes, self.aims = rnd.choice(SUPERVISED_AIMS)
+        if aims := dict(peak=PEAK_AIMS, fast=FAST_AIMS).get(vm.setting["shape"]):
+            passes, self.aims = rnd.choice(aims)
+        if vm.setting["shape"] == "turns" and rnd.random() < 0.8:
+            passes = None  # A move that is told its passes waits for no turn.
         self.passes = self.passes if passes == "any" else passes
         self.options = ["--precopy-passes", self.passes] if self.passes is not None else []
         for chance, more in (
@@ -572,7 +577,7 @@ class Move:
             return
         if rnd.random() < 0.3:
             self.world.spawn(self.watch, self.to, ["status", "--watch", self.id])
-        moments = {
+        has_come = {
             "time": lambda: True,
             "log": lambda: self.here("call", name="start"),
             "throttle": lambda: self.here("call", name="limit"),
@@ -588,7 +593,7 @@ class Move:
             "next load": lambda: any(g.has("call", name="load") for g in self.waiting[1:]),
             "end": self.is_decided,
         }
-        order = list(moments)
+        order = list(has_come)
         weights = [5, 1, 1, 2, 3, 2, 0, 3, 4, 0, 0, 0, 1]
         drawn = rnd.choices(
             order, weights, k=rnd.choice([0, 0, 1] if self.aims else [1, 1, 2, 2, 3, 4, 6])
@@ -599,16 +604,15 @@ class Move:
             for moment, kind, side in self.aims + [(moment, "any", None) for moment in drawn]
         ]
         for moment, kind, side in sorted(plan, key=lambda fault: order.index(fault[0])):
-            later = order.index(moment) < 3 and moments["pause"]
+            later = order.index(moment) < 3 and has_come["pause"]
             is_held_up = self.passes == ENDLESS or self.capped
             until(
-                lambda: moments[moment]() or self.is_decided() or (later and later()),
+                lambda: has_come[moment]() or self.is_decided() or (later and later()),
                 2 if is_held_up else 15,
                 0.0005,
             )
-            time.sleep(
-                rnd.random() * rnd.choice([0.02, 0.5] if moment == "time" else [0, 0, 0.003, 0.05])
-            )
+            delays = [0.02, 0.5] if moment == "time" else [0, 0, 0.003, 0.05]
+            time.sleep(rnd.random() * rnd.choice(delays) * (kind not in moments.FAULTS))
             if self.is_decided() and moment != "end" and rnd.random() < 0.7:
                 break
             thread = self.world.spawn(self.inject, kind, random.Random(rnd.random()), side)
@@ -627,6 +631,8 @@ class Move:
         gap = rnd.random() * rnd.choice([0, 0.04, 0.2, 0.7])
         if kind == "one_channel":
             return self.cut_one_channel(rnd)
+        if kind in moments.FAULTS:
+            return moments.FAULTS[kind](self, rnd, gap)
         if kind == "look":
             return rnd.choice([self.look, self.dry_run])()
         if kind == "stale_order":

@@ -25,7 +25,7 @@ from fleet.places import Network
 from rig import ApiError, Rig, RigError, run_tool, wait_until
 from rig.units import parse_size
 
-from . import judge
+from . import judge, selftest
 
 CELL, HOSTS, RACKS, MEMORY = "east", 8, 4, "64MiB"
 LIMITS = dict(unplanned_reboots=1, big_vm="24MiB", moves_per_link=2, big_moves_per_link=1)
@@ -512,9 +512,13 @@ def main():
         "--keep", type=Path, metavar="DIR", help="keep the record and the logs there"
     )
     parser.add_argument("--replay", type=Path, metavar="FILE", help="only check this record")
+    parser.add_argument("--self-test", action="store_true", help="show that each check can fail")
     options = parser.parse_args()
+    conclude = selftest.run if options.self_test else judge.report
+    if options.self_test:
+        options.minutes, options.losses = 0.2, 0
     if options.replay:
-        return judge.report([json.loads(line) for line in options.replay.open()])
+        return conclude([json.loads(line) for line in options.replay.open()])
 
     print(f"Seed {options.seed}. It fixes the draws, and not the timing.", flush=True)
     with Rig(keep_logs=options.keep) as rig:
@@ -524,7 +528,7 @@ def main():
             (rig.directory / "record.log").write_text(
                 "".join(json.dumps(e) + "\n" for e in history)
             )
-    return judge.report(history)
+    return conclude(history)
 
 
 if __name__ == "__main__":

@@ -483,5 +483,5 @@ def report(entries):
     for (promise, name), hows in found.items():
         print(f"BREACH of {promise}, {name.replace('_', ' ')}: {len(hows)} times")
         print("".join(f"  {how}\n" for how in hows[:5]), end="")
-    print("FAILED" if found else f"OK: {len(CHECKS)} checks held.")
+    print("FAILED" if found else f"OK: {len(CHECKS)} checks held, in {len(record.moves)} moves.")
     return 1 if found else 0

@@ -22,11 +22,12 @@ import threading
 import time
 from pathlib import Path
 
-from libvirt import EMULATOR, NATIVE, Cloud, LoadedDomain
+from libvirt import EMULATOR, NATIVE, Cloud
 from libvirt.wiretap import Wiretap
 from rig import ApiError, Rig, RigError, run_tool
 
-from . import judge
+from . import judge, selftest
+from .kinds import KINDS
 
 NAME = "db1"
 AWAIT_DOMAIN = Path(__file__).resolve().parents[3] / "packaging/libvirt/await-domain"
@@ -219,6 +220,7 @@ class Episode:
     def __init__(self, run, source, destination, plan):
         self.run, self.plan = run, plan
         self.hosts = {"source": source, "destination": destination}
+        self._callees = self.hosts | run.kind.bystanders
         self.record = dict(plan=plan, began=time.time(), calls=[], faults=[], looks={})
         self._logged = {end: self._log(end).stat().st_size for end in self.hosts}
         self._said = len(source.domain_log(NAME))
@@ -230,7 +232,7 @@ class Episode:
     def call(self, end, *words, note=True, patience=LONGEST_S):
         call = dict(end=end, words=list(map(str, words)), sent=time.time())
         process = subprocess.Popen(
-            self.hosts[end].virsh_command(*words),
+            self._callees[end].virsh_command(*words),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -250,7 +252,7 @@ class Episode:
 
     def _await(self, event):
         end, sign = MOMENTS.get(event["at"], FINISH)
-        while not self._has_ended.wait(0.001):
+        while event["at"] != "start" and not self._has_ended.wait(0.001):
             with open(self._log(end), "rb") as file:
                 file.seek(self._logged[end])
                 has_come = re.search(sign, file.read().decode("latin-1"))
@@ -264,10 +266,16 @@ class Episode:
     def _fault(self, fault):
         self._await(fault)
         host, kind, began = self.hosts[fault["end"]], fault["kind"], time.time()
-        rule = "ipproto tcp dport 7420-7421 prohibit"
 
         def shell(command, check=False):
             subprocess.run([*host.wrapper, "sh", "-c", command], capture_output=True, check=check)
+
+        def blocking(first, last):
+            rule = f"ipproto tcp dport {first}-{last} prohibit"
+            return (
+                lambda: shell(f"ip rule add {rule}; ss -tK dport = :{first} or dport = :{last}"),
+                lambda: shell(f"ip rule delete {rule}"),
+            )
 
         def restart():
             pids = host.signal_libvirtd(signal.SIGTERM)
@@ -325,9 +333,12 @@ class Episode:
                 lambda: shell(f"echo 'table ip small {{ {chain}; }}' | nft -f -", check=True),
                 lambda: shell("nft delete table ip small"),
             ),
-            "block agents": (
-                lambda: shell(f"ip rule add {rule}; ss -tK dport = :7420 or dport = :7421"),
-                lambda: shell(f"ip rule delete {rule}"),
+            "block agents": blocking(7420, 7421),
+            "block urgent": blocking(7420, 7420),
+            "block bulk": blocking(7421, 7421),
+            "stop ceph": (
+                lambda: self.run.kind.ceph.osd.signal(signal.SIGSTOP),
+                lambda: self.run.kind.ceph.osd.signal(signal.SIGCONT),
             ),
             "stop virsh": (
                 lambda: self._virsh.send_signal(signal.SIGSTOP),
@@ -350,6 +361,8 @@ class Episode:
             words = ["migrate", "--live", "--postcopy", "--postcopy-resume", NAME, uri]
         elif order["order"] == "cont":
             words = ["qemu-monitor-command", NAME, "cont"]
+        elif order["order"] == "create":
+            return self._boot_on_a_third_host()
         call = self.call(order["end"], *words)
         if words == ["domjobabort", NAME] and call["status"] == 0:
             time.sleep(0.5)
@@ -357,6 +370,16 @@ class Episode:
                 status = self.hosts["source"].agent.status(NAME, timeout=1)
                 if status.started_unix_ms >= 1e3 * self.record["began"] - 1:
                     call["phase_later"] = status.phase
+
+    def _boot_on_a_third_host(self):
+        def is_in_the_pause():
+            with contextlib.suppress(ApiError):
+                phase = self.hosts["source"].agent.status(NAME, timeout=1).phase
+                return phase == "handover" and bool(self.hosts["source"].qemu(NAME))
+
+        before = is_in_the_pause()
+        call = self.call("third", "create", self.run.domain.xml())
+        call["in_the_pause"] = bool(before and is_in_the_pause())
 
     def _order_postcopy(self):
         self._await(dict(at="precopy", delay=0.3))
@@ -446,9 +469,13 @@ class Episode:
                 look = self._settle()
         self.record["looks"]["in the end"] = look
         self._ask_guest(look)
-        self.record["vcpus"] = self.run.vcpu_runs(self.hosts)
+        self.record["vcpus"] = self.run.vcpu_runs(self._callees)
         self.record["libvirtd_conts"] = self._conts("source")
-        self.record["in_the_clear"] = self.run.secrets()
+        secrets = self.run.secrets()
+        self.record |= dict(in_the_clear=secrets or [], is_captured=secrets is not None)
+        said = source.domain_log(NAME, self._said)
+        movers = {"QEMU's own migration is used": "QEMU", "pageferry: moving": "pageferry"}
+        self.record["mover"] = next((movers[text] for text in movers if text in said), "neither")
         return self.record
 
     def _ask_source(self):
@@ -483,6 +510,8 @@ class Episode:
         return [datetime.datetime.fromisoformat(stamp).timestamp() for stamp in stamps]
 
     def _ask_guest(self, look):
+        if not self.run.kind.has_linux:
+            return self._ask_bare_guest(look)
         answers = self.run.writer.take()
         is_running = any((look[end]["state"] or "").startswith("running") for end in self.hosts)
         deadline, fresh = time.monotonic() + 60 * is_running, []
@@ -496,6 +525,15 @@ class Episode:
             except (RigError, OSError) as error:
                 self.record["guest_says"] = str(error)
 
+    def _ask_bare_guest(self, look):
+        runners = [end for end in self.hosts if (look[end]["state"] or "").startswith("running")]
+        self.record |= dict(writes=[], guest_answers=bool(runners) and judge.is_at_rest(look))
+        try:
+            if self.record["guest_answers"]:
+                self.run.kind.check(self.hosts[runners[0]].qemu(NAME))
+        except RigError as error:
+            self.record["guest_says"] = str(error)
+
 
 class Run:
     """Two hosts and one boot of the domain."""
@@ -505,12 +543,19 @@ class Run:
         rig = stack.enter_context(Rig(config=dict(settings), keep_logs=options.logs))
         user = "root" if options.native else "libvirt-qemu"
         cloud = Cloud(rig, qemu_user=user, keepalive_s=KEEPALIVE_S)
-        self.hosts = cloud.hosts("alpha", "beta")
+        self.kind = KINDS[options.kind](cloud)
+        self.hosts = self.kind.start_hosts()
         for host in self.hosts:
+            host.cleartext_for_unsupported.unlink()
             host.limit(1000)
             file = rig.directory / f"{host.name}-qmp.log"
             stack.callback(lambda h=host, f=file: f.write_text("\n".join(h.dialogue())))
-        self.domain = LoadedDomain(cloud, emulator=NATIVE if options.native else EMULATOR)
+        self._wiretap = stack.enter_context(Wiretap(cloud, self.hosts[0]))
+        emulator, self.flags = NATIVE if options.native else EMULATOR, []
+        if not self.kind.has_linux:
+            self.domain = self.kind.boot(self.hosts[0], emulator)
+            return
+        self.domain = self.kind.define(emulator)
         self.flags = ["--persistent", "--undefinesource"] * is_persistent
         if is_persistent:
             self.hosts[0].virsh("define", self.domain.xml())
@@ -518,7 +563,6 @@ class Run:
             self.domain.await_boot(self.hosts[0])
         else:
             self.domain.boot(self.hosts[0])
-        self._wiretap = stack.enter_context(Wiretap(cloud, self.hosts[0]))
         for _ in range(300):
             with contextlib.suppress(ConnectionError):
                 self.writer = Writer(cloud)
@@ -527,9 +571,9 @@ class Run:
         stack.callback(self.writer.close)
 
     def secrets(self):
-        with contextlib.suppress(RigError):  # It has missed packets.
+        """None if the wiretap has missed packets, and so cannot tell."""
+        with contextlib.suppress(RigError):
             return [] if self._options.native else self._wiretap.take_secrets()
-        return []
 
     def vcpu_runs(self, hosts):
         """Each start and stop of the vCPUs since the boot, as QEMU itself has traced them."""
@@ -551,7 +595,7 @@ class Run:
             owner.kill_qemu(NAME)
         if self._options.plant == "twice":
             file = self.domain.cloud.storage / "twin.xml"
-            xml = owner.virsh("dumpxml", "--migratable", NAME)
+            xml = owner.virsh("dumpxml", "--migratable", NAME).replace(EMULATOR, NATIVE)
             file.write_text(re.sub("(?s)<(disk|interface) .*?</(disk|interface)>", "", xml))
             other.virsh("create", file)
         if self._options.plant == "write":
@@ -562,23 +606,49 @@ class Run:
                 redis.recv(64)
 
 
+def self_test(options):
+    with contextlib.ExitStack() as stack:
+        options.logs = options.keep
+        run = Run(stack, options, False, SETTINGS)
+
+        def play(plant, plan):
+            options.plant = plant
+            source, destination = sorted(run.hosts, key=lambda host: not host.qemu(NAME))
+            if plant == "clear":
+                source.allow_cleartext_fallback()
+            return Episode(run, source, destination, plan).play()
+
+        return selftest.run(play)
+
+
 def main():
     parser = argparse.ArgumentParser("./dev histories libvirt", description=__doc__)
     parser.add_argument("--minutes", type=float, default=5)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="[a fresh one]")
     parser.add_argument("--only", default="", metavar="REGEX", help="episodes whose lines match")
+    about = "; ".join(f"{name}: {kind.__doc__}" for name, kind in KINDS.items())
+    parser.add_argument("--kind", choices=KINDS, default="usual", help=about)
+    parser.add_argument("--self-test", action="store_true", help="show that each rule can fail")
     parser.add_argument("--aimed", action="store_true", help="only faults that hit both copies")
     parser.add_argument("--native", action="store_true", help="QEMU's own mover, as a control")
     parser.add_argument("--plant", choices=["loss", "twice", "write"], help="to see it fail")
     parser.add_argument("--keep", metavar="DIR", help="for the record, and the logs of breaches")
     parser.add_argument("--replay", metavar="FILE", help="only judge a record that was kept")
     options = parser.parse_args()
-    tally, draw_one = collections.Counter(), draw_aimed if options.aimed else draw
+    if options.self_test:
+        return self_test(options)
+    tally = collections.Counter()
+
+    def draw_one(dice):
+        return KINDS[options.kind].redraw(dice, (draw_aimed if options.aimed else draw)(dice))
 
     def report(record):
         breaches = judge.breaches(record)
         tally.update(["episodes", judge.outcome(record), *(f"BREACH {b.rule}" for b in breaches)])
         tally["confirmed writes checked"] += len(record["writes"])
+        tally[f"begun by {record['mover']}"] += 1
+        tally["with a whole capture of the link"] += record["is_captured"]
+        tally["second boots tried"] += sum(call["end"] == "third" for call in record["calls"])
         tally["faults"] += len(record["faults"])
         tally["virsh commands"] += len(record["calls"])
         print(f"{tally['episodes']:3} {describe(record['plan'])}: {judge.outcome(record)}")
@@ -616,7 +686,7 @@ def main():
                 if look["destination"]["qemu"]:
                     source, destination = destination, source
 
-    print("", *(f"{count:9,}  {what}" for what, count in sorted(tally.items())), sep="\n")
+    print("\n" + ", ".join(f"{what} {count:,}" for what, count in sorted(tally.items())))
     return int(any(what.startswith("BREACH") for what in tally))
 
 

@@ -49,7 +49,14 @@ def _runner(record):
     return running[-1] if running and record["guest_answers"] else None
 
 
+def _second_boots(record):
+    """The fence admits one beside a guest that somebody has paused, which is then stale."""
+    return [call for call in _calls(record, "create", "third") if call["status"] == 0]
+
+
 def outcome(record):
+    if _second_boots(record):
+        return "booted afresh"
     return {"source": "stayed", "destination": "moved", None: "DOES NOT RUN"}[_runner(record)]
 
 
@@ -74,7 +81,7 @@ def one_runner(record):
 
 def never_lost(record):
     """P12, P74, P76, P77: under a real libvirtd no domain is lost, and a fault costs only time."""
-    if not _runner(record):
+    if not _runner(record) and not _second_boots(record):
         last = [call["said"] for call in record["calls"] if call.get("is_the_last")]
         return f"{_brief(record['looks']['in the end'])}; `virsh resume` said {last}"
 
@@ -187,6 +194,12 @@ def nothing_in_the_clear(record):
     return ", ".join(record["in_the_clear"])
 
 
+def no_second_boot(record):
+    """P95: the fence lets no boot in during a move's pause. one_runner() judges all other boots."""
+    if any(call["in_the_pause"] for call in _second_boots(record)):
+        return "a third host has booted the domain in the handover"
+
+
 RULES = [
     one_runner,
     never_lost,
@@ -201,6 +214,7 @@ RULES = [
     commands_end,
     calm_moves_succeed,
     nothing_in_the_clear,
+    no_second_boot,
 ]
 
 

@@ -35,6 +35,7 @@ from qemu import Guest, Site, image, versions
 from rig import ApiError, Rig, RigError, procfs, run_tool, wait_until
 from rig.units import MiB
 
+from . import selftest
 from .clients import PATIENCE_S, Breach, Writer, judge
 
 PHASES = [None, "prepare", "precopy", "handover", "postcopy", "ended"]
@@ -149,6 +150,7 @@ def differences(one, other):
 class Run:
     def __init__(self, rig, dice, version):
         self.rig, self.dice, self.qemus, self.history = rig, dice, [], []
+        self.before_comparing = lambda qemu: None  # For the self-test.
         self.counts = dict.fromkeys(["moves", "completed", "compared", "resets"], 0)
         version = version or dice.choice(versions.VERSIONS)
         self.site = Site(rig, qemu=versions.program(version, rig.programs))
@@ -355,6 +357,7 @@ class Run:
             if compares:
                 if (status := arriving.status()) != "paused":
                     raise Breach(f"P68: with its disk locked, the VM is {status}: {story}")
+                self.before_comparing(arriving)
                 if blocks := differences(leaving, arriving):
                     raise Breach(f"P71: {len(blocks)} blocks differ: {blocks[:9]}: {story}")
                 self.counts["compared"] += 1
@@ -418,12 +421,15 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     parser.add_argument("--qemu", choices=versions.VERSIONS, help="[drawn from the seed]")
     parser.add_argument("--keep", metavar="DIR", help="all logs and the history go there")
+    parser.add_argument("--self-test", action="store_true", help="show that the checks can fail")
     options = parser.parse_args()
     print(f"seed {options.seed}", flush=True)
     with Rig(keep_logs=options.keep) as rig:
         run = None
         try:
             run = Run(rig, random.Random(options.seed), options.qemu)
+            if options.self_test:
+                return selftest.run(run)
             deadline = time.monotonic() + 60 * options.minutes
             while time.monotonic() < deadline:
                 run.move()
