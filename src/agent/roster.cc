@@ -27,7 +27,7 @@ void Roster::run(std::shared_ptr<Migration> migration) {
     while (replace_by_successor(migration));
     on_end_(*migration);
     Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
-                       migration->recording(), migration->trace()};
+                       migration->recording(), migration->slow_faults()};
     {
       ScopedLock end_lock(mutex_);
       std::erase(migrations_, migration);

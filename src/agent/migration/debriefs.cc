@@ -3,6 +3,8 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include <functional>
+
 #include "agent/migration/dial.h"
 #include "agent/observing/notes.h"
 #include "agent/observing/status.h"
@@ -28,6 +30,9 @@ constexpr size_t kMaxTraceEntries = 40'000;
 // one ahead of another VM's fault. The destination begins.
 class Call {
  public:
+  // What a source, which speaks last, adds to its own once it has all of the destination's.
+  using Postscript = std::function<std::string(const std::string& theirs)>;
+
   Call(std::unique_ptr<Connection> connection, const EventFd& stop)
       : connection_(std::move(connection)), stop_(stop) {}
 
@@ -38,19 +43,25 @@ class Call {
   }
 
   // Sends all of `ours`, and returns what the peer has sent in exchange.
-  Result<std::string> swap(std::string_view ours, size_t most_bytes) {
+  Result<std::string> swap(std::string ours, size_t most_bytes, Postscript postscript = {}) {
+    size_t sent = 0;
+    auto send_part = [&] {
+      std::string_view part = std::string_view(ours).substr(sent, wire::Debrief::kPartBytes);
+      sent += part.size();
+      wire::Debrief own{.part = part};
+      own.more = sent < ours.size();
+      return connection_->send(own);
+    };
     std::string theirs;
-    for (bool has_all = false; !has_all || !ours.empty();) {
-      wire::Debrief own{.part = ours.substr(0, wire::Debrief::kPartBytes)};
-      ours.remove_prefix(own.part.size());
-      own.more = !ours.empty();
-
-      if (!is_source_) PF_TRY(connection_->send(own));
+    for (bool has_all = false; !has_all || sent < ours.size();) {
+      if (!is_source_) PF_TRY(send_part());
       wire::Debrief heard = PF_TRY(receive());
       theirs += heard.part;
       has_all = !heard.more;
       if (theirs.size() > most_bytes) return fail("it sent over {}", format_size(most_bytes));
-      if (is_source_) PF_TRY(connection_->send(own));
+      if (!is_source_) continue;
+      if (has_all && postscript) ours += std::exchange(postscript, {})(theirs);
+      PF_TRY(send_part());
     }
     PF_TRY(connection_->flush());
     return theirs;
@@ -132,6 +143,21 @@ void copy_half(Role role, const v1::Facts& from, v1::Facts& facts) {
   }
 }
 
+// A destination may end between two of its observer's looks, and then its last notes lack the
+// faults of that time. Returns the source's parts of those, as facts to merge into `told`.
+v1::Facts account_for_last_faults(const v1::Facts& heard, const v1::Facts& told,
+                                  SlowFaults& slow_faults) {
+  v1::Facts late;
+  if (!heard.has_destination()) return late;
+  slow_faults.hear(heard.destination().slow_faults(), now());
+  const auto& known = told.source().slow_faults();
+  for (const v1::SlowFault& fault : slow_faults.list()) {
+    if (std::ranges::count(known, fault.number(), &v1::SlowFault::number) == 0)
+      *late.mutable_source()->add_slow_faults() = fault;
+  }
+  return late;
+}
+
 void store_trace(History& history, const std::string& id, Role role, const v1::Trace& trace) {
   if (trace.events().empty()) return;
   v1::Traces traces = history.traces(id);
@@ -194,7 +220,7 @@ void Debriefs::hold(Appointment& appointment, const Half& own) {
 
   v1::Debrief& debrief = *recording.mutable_debrief();
   std::ignore = history.save_recording(id, recording);
-  store_trace(history, id, own.record.role, own.trace);
+  store_trace(history, id, own.record.role, own.slow_faults.trace());
 
   Result<> swapped =
       own.peer_version == 0 ? fail("this host's agent has never heard from it") : Result<>();
@@ -218,14 +244,23 @@ Result<> Debriefs::swap_halves(Appointment& appointment, const Half& own,
 
   v1::Facts facts;
   copy_half(own.record.role, recording.facts(), facts);
-  facts = parse_facts(PF_TRY(call.swap(facts.SerializeAsString(), kMaxFactsBytes)));
+  SlowFaults slow_faults = own.slow_faults;
+  v1::Facts late;
+  auto postscript = [&](const std::string& theirs) {
+    late = account_for_last_faults(parse_facts(theirs), recording.facts(), slow_faults);
+    return late.SerializeAsString();
+  };
+  facts = parse_facts(PF_TRY(call.swap(facts.SerializeAsString(), kMaxFactsBytes, postscript)));
+  recording.mutable_facts()->MergeFrom(late);
   copy_half(other, facts, *recording.mutable_facts());
   recording.mutable_debrief()->set_heard_facts(is_source ? facts.has_destination()
                                                          : facts.has_source());
   // An operator who waits for the facts need not wait for the traces too.
   std::ignore = host_.history->save_recording(id, recording);
 
-  std::string trace = PF_TRY(call.swap(own.trace.SerializeAsString(), kMaxTraceBytes));
+  const v1::Trace own_trace = slow_faults.trace();
+  if (late.has_source()) store_trace(*host_.history, id, own.record.role, own_trace);
+  std::string trace = PF_TRY(call.swap(own_trace.SerializeAsString(), kMaxTraceBytes));
   store_trace(*host_.history, id, other, PF_TRY(parse_trace(trace)));
   recording.mutable_debrief()->set_heard_trace(true);
   call.finish();

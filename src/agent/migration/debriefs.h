@@ -8,6 +8,7 @@
 
 #include "agent/host/host.h"
 #include "agent/migration/connection.h"
+#include "agent/observing/slow_faults.h"
 #include "base/mutex.h"
 #include "core/handover/ledger.h"
 
@@ -27,7 +28,7 @@ class Debriefs {
     std::string vm;
     uint16_t peer_version = 0;  // Of the wire protocol. 0 if the peer was never heard.
     v1::Recording recording;    // The disk may not have taken the last of it.
-    v1::Trace trace;
+    SlowFaults slow_faults;
   };
 
   // A debrief is pending for as long as its appointment lives.

@@ -42,11 +42,16 @@ void describe(const TraceEvent& event, Instant started, v1::Trace::Event& into) 
 
 void SlowFaults::look(const Observation& seen, const v1::Facts& heard, Instant now) {
   started_ = seen.summary.record.started;
+  epoch_ = seen.epoch.value;
+  link_rate_ = seen.link_rate;
   if (seen.summary.record.role == Role::kDestination) {
     look_at_destination(seen, now);
   } else if (heard.has_destination()) {
-    look_at_source(seen, heard.destination().slow_faults(), now);
+    hear(heard.destination().slow_faults(), now);
   }
+}
+
+void SlowFaults::forget_the_overtaken() {
   std::erase_if(kept_,
                 [&](const auto& kept) { return std::ranges::count(order_, kept.first) == 0; });
 }
@@ -61,6 +66,7 @@ void SlowFaults::look_at_destination(const Observation& seen, Instant now) {
     order_.push_back(number_of(slow));
     if (!kept_.contains(order_.back())) since = std::min(since, slow.trapped);
   }
+  forget_the_overtaken();
   if (since == kNever) return;
 
   Surroundings around(read_events(ring_, since, look_back_), migration_, now);
@@ -81,7 +87,7 @@ void SlowFaults::look_at_destination(const Observation& seen, Instant now) {
   }
 }
 
-void SlowFaults::look_at_source(const Observation& seen, const List& heard, Instant now) {
+void SlowFaults::hear(const List& heard, Instant now) {
   order_.clear();
   std::vector<const v1::SlowFault*> news;
   Instant since = kNever;
@@ -89,19 +95,19 @@ void SlowFaults::look_at_source(const Observation& seen, const List& heard, Inst
     order_.push_back(theirs.number());
     bool is_sound = theirs.chunk() < layout_.chunk_limit().value && theirs.bytes() <= kGiB &&
                     theirs.away_ns() <= theirs.length_ns() && theirs.length_ns() <= kLongestFaultNs;
-    if (!kept_.try_emplace(theirs.number()).second || !is_sound ||
-        theirs.epoch() != seen.epoch.value)
+    if (!kept_.try_emplace(theirs.number()).second || !is_sound || theirs.epoch() != epoch_)
       continue;
     std::optional<Instant> sent = time_of({theirs.frame()});
     if (!sent) continue;
     news.push_back(&theirs);
     since = std::min(since, *sent - Duration(theirs.length_ns()));
   }
+  forget_the_overtaken();
   if (news.empty()) return;
 
   Surroundings around(read_events(ring_, since, look_back_), migration_, now);
   // Loss and queues lower the measured rate, and what they cost is not the wire's.
-  Rate wire = std::max(seen.link_rate, nominal_);
+  Rate wire = std::max(link_rate_, nominal_);
   for (const v1::SlowFault* theirs : news) {
     v1::SlowFault fault;
     fault.set_number(theirs->number());

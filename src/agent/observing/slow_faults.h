@@ -17,7 +17,7 @@ class SlowFaults {
  public:
   using List = google::protobuf::RepeatedPtrField<v1::SlowFault>;
 
-  // The first two outlive it. `migration` is its number in the ring.
+  // The ring outlives it. `migration` is its number in the ring.
   SlowFaults(const driver::EventRing& ring, const Layout& layout, uint16_t migration, Rate nominal,
              Duration heartbeat)
       : ring_(ring),
@@ -27,6 +27,8 @@ class SlowFaults {
         look_back_(heartbeat * 5 / 4) {}
 
   void look(const Observation& seen, const v1::Facts& heard, Instant now);
+  // All that a source does in look(). It needs no migration, and so serves after the end too.
+  void hear(const List& heard, Instant now);
 
   // Slowest first.
   List list() const;
@@ -40,16 +42,18 @@ class SlowFaults {
   };
 
   void look_at_destination(const Observation& seen, Instant now);
-  void look_at_source(const Observation& seen, const List& heard, Instant now);
+  void forget_the_overtaken();
   std::optional<Instant> time_of(Sequence frame) const;
   void keep(v1::SlowFault fault, Interval time, const Surroundings& around);
 
   const driver::EventRing& ring_;
-  const Layout& layout_;
+  const Layout layout_;
   const uint16_t migration_;
   const Rate nominal_;
   const Duration look_back_;  // Each lane that is up has an event in so much time.
   Instant started_;
+  uint64_t epoch_ = 0;
+  Rate link_rate_ = nominal_;
   uint64_t first_number_ = 0;
   std::vector<uint64_t> order_;    // The numbers of the slowest,
   std::map<uint64_t, Kept> kept_;  // and what is known of each.
