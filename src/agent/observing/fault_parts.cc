@@ -97,9 +97,14 @@ void claim_outages(const Surroundings& around, const TraceEvent& reading, Interv
 // The frame that a lane had just read when it placed the page, or else the last that had any of it.
 const TraceEvent* find_last_frame(const Surroundings& around, Interval time, ChunkRange page) {
   std::optional<TraceThread> placer;
-  for (const TraceEvent& placing : moments(around, kPlacing, time, page)) placer = placing.thread;
+  auto frames = moments(around, kReceived, time, page);
+  // A placing gives only its extent, so its lane may never have had the page.
+  for (const TraceEvent& placing : moments(around, kPlacing, time, page)) {
+    if (std::ranges::count(frames, placing.thread, &TraceEvent::thread) > 0)
+      placer = placing.thread;
+  }
   const TraceEvent* last = nullptr;
-  for (const TraceEvent& received : moments(around, kReceived, time, page)) {
+  for (const TraceEvent& received : frames) {
     if (received.thread == placer.value_or(received.thread)) last = &received;
   }
   return last;
@@ -110,7 +115,7 @@ Instant start_of(const Surroundings& around, const TraceEvent& received) {
   auto earlier = std::span(around.events.data(), &received) | std::views::reverse;
   auto before = std::ranges::find_if(earlier, [&](const TraceEvent& event) {
     return event.activity == kReceived && event.migration == received.migration &&
-           event.thread == received.thread;
+           event.thread == received.thread && event.frame != received.frame;
   });
   return before != earlier.end() ? before->time : Instant();
 }
