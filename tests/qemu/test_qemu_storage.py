@@ -8,6 +8,8 @@ from rig import RigError, wait_until
 from rig.process import Process
 from support.counting import Counting
 from support.images import (
+    SECRET,
+    create_with_secret,
     drive,
     finish,
     holds_the_write,
@@ -138,7 +140,6 @@ def test_it_survives_a_read_error_within_qemus_activation(rig, a, b, on_storage,
     assert_has_its_disks(vm)
 
 
-SECRET = "secret,id=key,data=sesame"
 ENCRYPTED = "encrypt.format=luks,encrypt.iter-time=10,encrypt.key-secret=key"
 KINDS = {
     "with a bitmap": "",
@@ -154,8 +155,7 @@ KINDS = {
 def test_any_qcow2_waits_until_its_tables_can_be_read_again(rig, a, b, qemu, kind):
     features = KINDS[kind].format(rig.directory) or "compat=1.1"
     file = rig.directory / "stored.qcow2"
-    create = ["qemu-img", "create", "-qf", "qcow2", "--object", SECRET, "-o", features, file, "2G"]
-    subprocess.run(create, check=True)
+    create_with_secret(file, "qcow2", features, "2G")
     top = kind == "a base" and image(rig)
     chain = long_chain(rig, is_writable=False) if "chain" in kind else []
 

@@ -7,12 +7,19 @@ from rig import RigError, wait_until
 
 ENDLESS = 1_000_000_000
 REFUSAL = "pageferry is moving this VM"
+SECRET = "secret,id=key,data=sesame"
 
 
 def image(rig, *options, name="disk"):
     file = rig.directory / f"{name}.qcow2"
     subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", *options, file, "2G"], check=True)
     return file
+
+
+def create_with_secret(file, image_format, options, size):
+    create = "qemu-img", "create", "-qf", image_format, "--object", SECRET, "-o", options
+    # qemu-img gives up if the kernel's count of its CPU time is too coarse to time a key's hash.
+    wait_until(lambda: subprocess.call([*create, file, size]) == 0, "qemu-img to make the image")
 
 
 def drive(file):
