@@ -4,6 +4,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Sharing the link between faults and background transfer
 - [preemption](preemption.md): two channels with a bound on queued bulk, against one channel sent flat out.
+- [against-postcopy-preempt](against-postcopy-preempt.md): how this differs from QEMU's own second channel, with figures.
 - [grants](grants.md): a destination grants shares of its link, and one measure tells a slow link from a contended one.
 - [unread-bulk](unread-bulk.md): a bound on what a lane has yet to read, and faults that overtake it.
 - [chunk-size](chunk-size.md): a frame carries at most 256 KiB.

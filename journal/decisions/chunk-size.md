@@ -1,5 +1,7 @@
 # Chunk size
 
+> **Partly replaced.** A chunk is still 256 KiB, but on a fast link [a frame carries several](batches-by-time.md).
+
 **Problem.** A frame cannot be interrupted, so a fault may have to wait for one frame of background data (*bulk*). Small
 frames shorten that wait, but each costs a turn in the scheduler, system calls and an acknowledgement.
 

@@ -1,5 +1,8 @@
 # What a planner stores, and how a deposed one is stopped
 
+> **Partly replaced.** We first accepted that a confirmed change to the intent could be lost. A planner in doubt now
+> stops: see [fleet-proof](fleet-proof.md#the-intent).
+
 **Problem.** A *planner* drains the hosts of one cell of the fleet, and etcd elects it. It must keep no state of its
 own, must be unable to act once deposed or paused, and must survive an etcd that comes back old or empty. The three pull
 against each other, because the usual answers to the first two trust etcd never to go back in time.
@@ -10,9 +13,6 @@ its lease, by a term number, or by orders that expire.
 **Choice.** etcd holds only what operators want (the *intent*: cordons, drains, reboot grants and the rollout), and
 hosts keep copies of it. All else comes from the agents' reports. Orders expire. The options were weighed on paper, and
 only the chosen ones were built.
-
-> **Partly replaced.** We first accepted that a confirmed change to the intent could be lost. A planner in doubt now
-> stops: see [fleet-proof](fleet-proof.md#the-intent).
 
 ## What goes into etcd
 | option | writes for 8,000 hosts | after a restore |

@@ -1,5 +1,7 @@
 # Features and speed work wait until the known bugs are fixed
 
+> **Over.** The work [has been ported](porting-the-data-path.md), and b1b81e6d is the release.
+
 **Problem.** The 124 commits from ce7750df to 94e1f500 brought speed and features, and never passed a whole run of CI. Testers meanwhile showed about 90 bugs in 17adea34, of which 18 lose a VM or a write.
 
 **Choice.** 17adea34 is the release, and the files go on from it. The other work stays in the history, for later.

@@ -1,5 +1,7 @@
 # A thin VM of 768 GiB
 
+> **Partly replaced.** Clean memory is now told [in ranges](ranges.md).
+
 **Problem.** With the dirty log, a VM of 768 GiB that had touched only 8 GiB still had a blackout of 169 ms, and faults
 of 156 ms. Little was dirty. But after the pause the source has to tell the destination which memory is clean, in
 `CleanBitmap` frames. There were 6,144 of them, and both the handover and the faults waited for them.
@@ -7,8 +9,6 @@ of 156 ms. Little was dirty. But after the pause the source has to tell the dest
 **Options.** Make those bitmaps cheaper, or stop waiting for them.
 
 **Choice.** Both. A bitmap covers 1 GiB, and a VM that has only small pages waits for none of them.
-
-> **Partly replaced.** Clean memory is now told [in ranges](ranges.md).
 
 All figures are from `./dev bench database --thin` on a busy machine, with a load of 35 to 150 on 32 cores. They show
 causes, and are no benchmark. The first three rows had 4 vCPUs and a profiler, and the rest 12 vCPUs. The *last scan* is

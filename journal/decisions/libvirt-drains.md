@@ -1,5 +1,7 @@
 # Domains are listed from libvirtd's files, and moved by the operator's command
 
+> **Partly replaced.** Under OpenStack, [Nova moves the domains](draining-through-nova.md).
+
 **Problem.** A drain must not move a domain behind libvirt's back, and no host may reboot under a domain, even one that
 pageferry cannot move or has never heard of.
 

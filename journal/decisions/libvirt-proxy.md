@@ -1,5 +1,7 @@
 # A proxy in libvirt's monitor, which writes nothing to the other host
 
+> **Partly replaced.** A move that falls back to QEMU's own migration now [gets a key from the agents](qemus-mover-under-a-key.md).
+
 **Problem.** `virsh migrate` has to run on pageferry with no change to libvirt or QEMU. Either host may lack pageferry, and
 both must then end up on QEMU's own migration, before anything is committed.
 

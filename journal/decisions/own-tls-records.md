@@ -52,8 +52,8 @@ The machine has VAES, but was crowded, and its host took up to half of its time.
 - **With cubic, 128 KiB has most of the gain** for large frames. Larger sends save a little more, but the link waits while each is sealed.
   A send never holds more than its frame, so the bound on bulk is untouched.
 - **BBR stays the first choice.** We expected cubic to be far cheaper, as it is in sends of 256 KiB. With the sends that suit each, it saves about a tenth, and a lossy link makes it many times slower.
-- **Streaming stores are not merged.** They took 2 to 10% off the receiver here, but the prototype too had seen a gain only in small programs, and none in a whole move.
-  Whole moves on this machine varied twofold. [streaming-stores.patch](streaming-stores.patch) turns them on with `XNT=1`. To ship, they should be kept to huge pages,
+- **Streaming stores were not merged at first.** They took 2 to 10% off the receiver here, but the prototype too had seen a gain only in small programs, and none in a whole move.
+  Whole moves on this machine varied twofold. To ship, they had to be kept to huge pages,
   since patches and freshly zeroed small pages are in the cache. [They were merged so later](cycles-at-a-hundred-gbit.md#small-changes).
 
 A whole first pass of 2 GiB on that machine took 6.09/3.98 cycles a byte with our records, and 6.69/4.42 with OpenSSL's: the middle of three runs in turn, at 8.4 and 7.8 Gbit (worst 6.5 and 7.1).

@@ -1,5 +1,8 @@
 # Page lending
 
+> **Partly replaced.** The way of taking pages back was built twice. The figures up to
+> [the second design](#the-second-design), which is the one in use, are of the first.
+
 **Problem.** A huge page can be mapped only when all of it has arrived. So 300 faults on whole 2 MiB pages need 201.7 ms
 of wire time, whatever the scheduler does. To get under that, a vCPU has to run on a few KiB while the rest of its page
 is on the way.
@@ -9,9 +12,6 @@ run the VM on transparent huge shmem, and let the kernel collapse small pages in
 
 **Choice.** Small anonymous pages, because these VMs have to end on hugetlb. Lending is off by default: it shortens a
 storm of faults greatly, but a database is worse off with it. [docs/lending.md](../../docs/lending.md) says how it works.
-
-> **Partly replaced.** The way of taking pages back was built twice. The figures up to
-> [the second design](#the-second-design), which is the one in use, are of the first.
 
 ## Words
 | | |

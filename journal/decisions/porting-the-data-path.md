@@ -32,7 +32,7 @@ With large batches, the bound on bulk ahead of a fault is a time: 512 KiB up to 
 
 ## The planner
 39ed58a4 cut the moves on a link from 8 to 2, hurried one at a time, and judged a rollout by its guests' stalls in place of `--max-fault-p99`. It merged cleanly with the cure for
-[deadlines that hurry all at once](../bugs/fleet/deadline-hurries-all-at-once.md), and broke three of its tests. [turns-planner.patch](turns-planner.patch) is that commit on b1b81e6d. None of these options was timed.
+[deadlines that hurry all at once](../bugs/fleet/deadline-hurries-all-at-once.md), and broke three of its tests. Its judge [came back later](unattended-rollouts.md). None of these options was timed.
 
 | question | chosen | left out |
 | --- | --- | --- |

@@ -1,5 +1,9 @@
 # How an unmodified QEMU is moved
 
+> **Partly replaced.** The adapter now takes [QEMU's dirty log](qemu-dirty-log.md),
+> [holds back a stray `cont`](qemu-gate.md), and [restores QEMU's settings](qemu-settings.md). For those it also calls
+> functions that QEMU exports.
+
 **Problem.** Only the process that maps guest memory can make a userfaultfd for it, so some code of ours has to run
 inside QEMU. It needs each memory backend's address and file, and the device state without RAM.
 
@@ -8,10 +12,6 @@ QEMU's monitor.
 
 **Choice.** A preloaded library, the *adapter*, that intercepts nothing and asks the monitor. It gets the device state
 from one of QEMU's own migrations, with RAM left out.
-
-> **Partly replaced.** The adapter now takes [QEMU's dirty log](qemu-dirty-log.md),
-> [holds back a stray `cont`](qemu-gate.md), and [restores QEMU's settings](qemu-settings.md). For those it also calls
-> functions that QEMU exports.
 
 ## The decisions
 - **Ask the monitor where memory is.** An earlier prototype intercepted `mmap64`. That gives addresses but no names, so

@@ -1,5 +1,8 @@
 # Fewer faults: read-ahead, hot memory, and when to switch over
 
+> **Partly replaced.** With a dirty log, passes go on for longer, and the test for rewritten memory is stricter. See
+> [short-passes](short-passes.md) and [precopy-order](precopy-order.md).
+
 **Problem.** Every page has to be sent, so a good order is free, and each page that arrives before it is touched saves a
 fault. But the guest gives no hints: we know only its faults and which pages it has written.
 
@@ -8,9 +11,6 @@ of passes or go on while they shrink, and either resend memory that is always re
 
 **Choice.** Read ahead. Go on while passes shrink. Leave rewritten memory for postcopy, which lost at first and won once
 hashing was faster.
-
-> **Partly replaced.** With a dirty log, passes go on for longer, and the test for rewritten memory is stricter. See
-> [short-passes](short-passes.md) and [precopy-order](precopy-order.md).
 
 Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae, "Remove
 the rival designs that lost", took the losers out. The machine was a 32-core AMD EPYC (CPU family 25, no AVX-512; Linux

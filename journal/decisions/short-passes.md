@@ -1,5 +1,8 @@
 # Short passes
 
+> **Partly replaced.** What is set aside is now found by sampling, and the pause waits for the rest more readily. See
+> [precopy-order](precopy-order.md).
+
 **Problem.** A database that dirties memory at four fifths of the link's rate converges, but each pass is only a little
 shorter than the last. Precopy used to stop there, with a few hundred milliseconds of bytes left, and all vCPUs then
 waited for them page by page.
@@ -7,9 +10,6 @@ waited for them page by page.
 **Options.** Serve those faults faster, or go on with precopy until the rest can be sent while the VM is paused.
 
 **Choice.** Go on, within a budget, and waste as little as we can in each short pass.
-
-> **Partly replaced.** What is set aside is now found by sampling, and the pause waits for the rest more readily. See
-> [precopy-order](precopy-order.md).
 
 Figures are single runs on a 32-core EPYC VM, with TLS and without page lending. Its host was often busy, and these
 figures are very sensitive to that: see the last section.

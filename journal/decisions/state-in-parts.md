@@ -1,5 +1,8 @@
 # A large device state travels in parts
 
+> **Partly replaced.** [Version 3 of the wire format](recut.md#the-wire) dropped `State` and the support for older
+> versions that is described below.
+
 **Problem.** A VM's device state was sent as one frame, and a frame cannot be interrupted. The largest, of 64 MiB, takes
 21 ms at 25 Gbit and 537 ms at 1 Gbit, all of it ahead of any other VM's fault. That is arithmetic, not a measurement.
 
@@ -7,9 +10,6 @@
 state.
 
 **Choice.** A new frame, `StatePart`, so that faults can go between the parts.
-
-> **Partly replaced.** [Version 3 of the wire format](recut.md#the-wire) dropped `State` and the support for older
-> versions that is described below.
 
 | option | why not |
 | --- | --- |

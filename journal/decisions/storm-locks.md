@@ -1,5 +1,7 @@
 # The two locks in a storm
 
+> **Overtaken** by [shorter turns at the source](direct-path.md) and [at the destination](the-destination-in-a-storm.md).
+
 **Problem.** Once [the collapse](fault-storms.md) was cured, thin-storm had a p99 of 7.5 to 11.7 ms where it must have 5.6, and small-page-storm 6.3 where it must be under 5.
 
 All figures are from quiet machines of 32 cores (AMD EPYC, themselves VMs), with TLS and fresh seeds. Every run was right in every byte.
@@ -99,7 +101,7 @@ Small pages could have far more stripes, since their mappings join again. In mov
 - The source's searches were taken for the cause. Without read-ahead the lock was as full as before, since more polls took its place.
 - **The blackouts of 100 ms on small pages are not in the handover.** In such runs the agents' steps take 4 to 9 ms. Of the guest's 300 threads, 2 to 7 then first run 35 to 124 ms after the pause, several at the same moment. What holds them is not known.
 - `explain` had lost no events. A frame is noted with its extent, which in a storm is most of the VM, so the destination named the wrong frame.
-  [The cure](storm-locks-explain.patch) left at most 1% unexplained in seven runs of small-page-storm, where it was 70%. **It is not merged**, since no test has been run on it, its own included.
+  A cure left at most 1% unexplained in seven runs of small-page-storm, where it was 70%. [Another form of it](the-destination-in-a-storm.md#faults-that-the-source-cannot-account-for) was merged.
 
 ## What is left
 1. Merge that cure. Run both storms with `agent_cores`, to tell the lab's part of the p99 and of the blackouts from ours.

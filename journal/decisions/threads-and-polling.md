@@ -1,5 +1,8 @@
 # Threads: blocking or polling, and at what priority
 
+> **Partly replaced.** [A pool of threads](hash-pool.md) now does most of the hashing, and the rule that bulk gives up
+> its lanes to faults has gone. There are now [two priorities](priorities.md).
+
 **Problem.** Each TCP connection of a migration (a *lane*) has a thread at either end. The link has only about 100 µs of
 background data (*bulk*) queued, so a thread that wakes late either idles the link or delays a fault.
 
@@ -7,9 +10,6 @@ background data (*bulk*) queued, so a thread that wakes late either idles the li
 
 **Choice.** They block, and all have real-time priority. Polling cost more CPU and did nothing clear for the fault p99.
 The page also tells how many lanes there are, and why most stay idle until the link needs them.
-
-> **Partly replaced.** [A pool of threads](hash-pool.md) now does most of the hashing, and the rule that bulk gives up
-> its lanes to faults has gone. There are now [two priorities](priorities.md).
 
 ## The options (`realtime`, `poll_us`, `pollers`)
 Each option was built. They are in commit 9e88322, where `--set trial.KEY=VALUE` selects one. Commit 1dc28ae, "Remove

@@ -1,5 +1,7 @@
 # TLS streams: how much one core can carry
 
+> **Replaced** by [a record layer of our own](own-tls-records.md). OpenSSL still makes the handshake.
+
 **Problem.** Every byte of a VM is encrypted once and decrypted once, and 25 Gbit is 3.1 GB/s. So the speed of one TLS
 connection (a `Stream`) decides how many connections and cores an agent needs.
 

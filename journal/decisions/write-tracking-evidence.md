@@ -1,5 +1,8 @@
 # What the last scan may believe
 
+> **Partly replaced.** Where the VMM has [a dirty log](dirty-log.md), that is used instead. And small pages that the
+> guest never touched [are no longer allocated](thin-vms.md).
+
 **Problem.** After the switchover, a precopied page may be used only if the guest has not changed it since. The plain
 way to know is to ask `PAGEMAP_SCAN`, once the VM is paused (the *last scan*), for the written pages, and trust the
 rest. Earlier probes had shown that this answer leaves out holes, punched holes, and hugetlb pages that were written and
@@ -12,9 +15,6 @@ then dropped. A dead VMM has no written pages either. Each omission would pass a
    all, which also allocates those that the guest never touched.
 
 **Choice.** The second: only a page that is proved clean is believed.
-
-> **Partly replaced.** Where the VMM has [a dirty log](dirty-log.md), that is used instead. And small pages that the
-> guest never touched [are no longer allocated](thin-vms.md).
 
 ## What it costs
 One run on 2 GiB with an idle guest, on a shared 32-core machine. To *place* a page is to map it into the VM at the

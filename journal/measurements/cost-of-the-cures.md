@@ -1,6 +1,6 @@
 # What all the cures cost together
 
-**Problem.** Each [bug's page](../README.md#bugs) says what its own cure cost, mostly by reading. Their sum had to be measured.
+**Problem.** Each [bug's page](../bugs/README.md) says what its own cure cost, mostly by reading. Their sum had to be measured.
 
 **Method.** 95c73a8, before any cure, and 3b8e4ad ran in turn, three times each, on 32 cores that ran nothing else. All runs are given, in their order. A star marks one that the benchmark called void, since the machine's host held it up.
 

@@ -7,7 +7,17 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 STATES = ("open", "partly fixed", "fixed")
-_BEGIN, _END = "<!-- ./dev journal writes from here -->\n", "<!-- to here -->\n"
+_BUGS_HEAD = """# Bugs
+
+`./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
+title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
+
+By area: {areas}.
+
+## Unfinished
+[The known issues](../../docs/known-issues.md) say what a user can do about these.
+
+"""
 
 
 @dataclass(frozen=True)
@@ -39,18 +49,17 @@ def indexes(journal: Path) -> dict[Path, str]:
     texts: dict[Path, str] = {}
     unfinished: list[Bug] = []
     areas: list[str] = []
-    for area in sorted((journal / "bugs").iterdir()):
+    folder = journal / "bugs"
+    for area in sorted(path for path in folder.iterdir() if path.is_dir()):
         bugs = sorted(map(Bug.read, _pages(area)), key=lambda bug: STATES.index(bug.state))
         rows = "".join(f"| {bug.link_from(area)} | {bug.state} |\n" for bug in bugs)
         head = f"# Bugs: {area.name}\n\n`./dev journal` writes this table.\n\n"
         texts[area / "README.md"] = f"{head}| bug | state |\n| --- | --- |\n{rows}"
         unfinished += [bug for bug in bugs if bug.state != "fixed"]
-        areas.append(f"[{area.name}](bugs/{area.name}/README.md) ({len(bugs)})")
+        areas.append(f"[{area.name}]({area.name}/README.md) ({len(bugs)})")
     unfinished.sort(key=lambda bug: STATES.index(bug.state))
-    lines = "".join(f"- {bug.link_from(journal)}: {bug.state}.\n" for bug in unfinished)
-    before, rest = (journal / "README.md").read_text().split(_BEGIN)
-    listing = f"{lines}\nAll bugs, by area: {', '.join(areas)}.\n"
-    texts[journal / "README.md"] = before + _BEGIN + listing + _END + rest.split(_END)[1]
+    lines = "".join(f"- {bug.link_from(folder)}: {bug.state}.\n" for bug in unfinished)
+    texts[folder / "README.md"] = _BUGS_HEAD.format(areas=", ".join(areas)) + lines
     return texts
 
 
