@@ -10,6 +10,7 @@ from . import control, fleet_judge, judge, kit, libvirt_judge, record, story
 from .boots import keep_booting
 from .fleet_host import FleetHost
 from .fleet_operator import FleetOperator
+from .freeze import freeze
 from .libvirt_host import NAMESPACES, LibvirtStation
 from .libvirt_operator import LibvirtOperator
 
@@ -62,6 +63,12 @@ def _parse() -> argparse.Namespace:
         "folder", type=_folder
     )
 
+    stop = add("freeze", "stop this machine's host at a moment, for a power cut")
+    stop.add_argument("moments", nargs="+", help="such as paused, resumed, completed or granted")
+    stop.add_argument("--name", required=True)
+    stop.add_argument("--spool", type=_folder, required=True)
+    stop.add_argument("--seconds", type=float, default=15, help="for how long to wait [15]")
+
     add("control", "a member of etcd, and a planner", station, machine, cell)
     host = add("fleet-host", "a host of the cell", station, machine, cell)
     host.add_argument("--rack", required=True)
@@ -97,6 +104,8 @@ def main() -> int:
             record.serve(options.address, options.folder)
         case "judge":
             return _judge(options.folder)
+        case "freeze":
+            return 0 if freeze(options.name, options.spool, options.moments, options.seconds) else 1
         case "control":
             control.run(options)
         case "fleet-host":

@@ -67,6 +67,7 @@ class Boot:
             "boot",
             role=options.role,
             rack=getattr(options, "rack", ""),
+            namespace=os.readlink("/proc/self/ns/time"),
             kernel=os.uname().release,
             has_lost_its_disk=self.has_lost_its_disk,
         )

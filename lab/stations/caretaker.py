@@ -1,5 +1,6 @@
 """Records what a host's agent says of its moves, and follows the runbook after a power cut."""
 
+import re
 import time
 from collections.abc import Sequence
 from types import SimpleNamespace
@@ -50,7 +51,7 @@ class Caretaker:
 
     def _note(self, move: SimpleNamespace, since: float) -> None:
         shown = {field: getattr(move, field) for field in _FIELDS}
-        shown["waits_for"] = "".join(c for c in move.waiting_for if not c.isdigit())
+        shown["waits_for"] = re.sub(r"[\d.]+ (\w?s|\w*B)\b", "N", move.waiting_for)
         shown["had_postcopy"] = move.postcopy_s > 0
         if self._shown.get(move.id) == shown:
             return

@@ -18,6 +18,8 @@ from fleet.places import Network
 from rig import Rig, run_tool
 from rig.process import Process
 
+from .freeze import freeze
+
 _STATIONS = [sys.executable, "-m", "stations"]
 
 
@@ -86,6 +88,9 @@ def _cause_faults(network: Network, machines: list[Machine], options: argparse.N
         machine = dice.choice(machines)
         fault = dice.choice(["partition", "power cut", "power cut", "emptied disk"])
         print(f"{fault} of {machine.name}", flush=True)
+        if fault != "partition":
+            moment = dice.choice(["paused", "resumed", "completed"])
+            freeze(machine.name, machine.folder / "spool", [moment], seconds=10)
         network.cut_off([machine.place])
         if fault != "partition":
             machine.cut_power()
