@@ -20,5 +20,5 @@ def test_an_idle_agent_keeps_little_of_a_burst(rig, a, b):
     assert {a.wait(vm.name).outcome for vm in vms} == {"completed"}
     for host, had in before.items():
         wait_until(
-            lambda: 0 < host.extra_memory() < had + 48 * MiB, f"{host.name} to give memory back"
+            lambda: 0 < host.extra_memory() < had + 20 * MiB, f"{host.name} to give memory back"
         )
