@@ -21,7 +21,7 @@ The caller waits 3 s for the answer. After that the API says `DEADLINE_EXCEEDED`
 still take effect. A plain reply would have let a client take the VM for safe.
 
 ## The same mistake elsewhere
-Listing [the steps that cannot be undone](../../docs/promises.md#steps-that-cannot-be-undone) showed five more that rested
+Listing [the steps that cannot be undone](../../tests/README.md#steps-that-cannot-be-undone) showed five more that rested
 on no proof.
 
 | step | it rested on | now |
