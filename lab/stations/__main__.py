@@ -43,7 +43,7 @@ def _parse() -> argparse.Namespace:
     machine.add_argument("--booted", action="store_true", help=argparse.SUPPRESS)
     operator.add_argument("--seconds", type=int, required=True, help="for how long faults come")
     operator.add_argument("--patience", type=int, default=400, help="for the end, after that")
-    operator.add_argument("--linger", type=int, default=10, help="for the hosts' last checks")
+    operator.add_argument("--linger", type=int, default=45, help="for the hosts' last checks")
     operator.add_argument("--seed", type=int, default=1)
     cell.add_argument("--planner", action="append", required=True, metavar="ADDRESS")
 
@@ -71,6 +71,8 @@ def _parse() -> argparse.Namespace:
 
     add("control", "a member of etcd, and a planner", station, machine, cell)
     host = add("fleet-host", "a host of the cell", station, machine, cell)
+    about = "a host to which it also moves VMs by itself"
+    host.add_argument("--peer", type=_pair, action="append", default=[], help=about)
     host.add_argument("--rack", required=True)
     host.add_argument("--ops-per-s", type=int, default=2000, help="of each of a VM's two vCPUs")
     add_settings_option(host)

@@ -2,13 +2,14 @@
 
 import argparse
 import contextlib
+import random
 import threading
 import time
 from typing import Any
 
 from fleet.machine import fleetlock
 from fleet.vmms import Vmms
-from rig import RigError
+from rig import ApiError, Endpoint, RigError
 
 from .agent import make_agent
 from .boots import Boot
@@ -25,6 +26,7 @@ class FleetHost:
     def __init__(self, options: argparse.Namespace) -> None:
         self._boot, self._planners = Boot(options), options.planner
         self._record = self._boot.record
+        self._peers = [Endpoint(*peer) for peer in options.peer if peer[0] != options.name]
         settings = {
             "fleet.planners": options.planner,
             "fleet.cell": CELL,
@@ -48,7 +50,7 @@ class FleetHost:
                 self._vmms.boot(name, size)
             except RigError as refusal:
                 self._record.note("not booted", vm=name, refusal=str(refusal))
-        for job in (self._ask_for_a_reboot, self._keep_verifying):
+        for job in (self._ask_for_a_reboot, self._keep_verifying, self._keep_moving):
             threading.Thread(target=job, daemon=True).start()
         while True:
             caretaker.look()
@@ -79,6 +81,16 @@ class FleetHost:
         self._vmms.end_all()
         self._agent.kill_keepers()
         self._boot.reboot()
+
+    def _keep_moving(self) -> None:
+        """Now and then it sends a VM to a peer behind the planner's back, as an operator may."""
+        while self._peers:
+            time.sleep(random.uniform(2, 12))
+            with contextlib.suppress(ApiError, IndexError):
+                if all(move.outcome for move in self._agent.migrations() if move.role == "source"):
+                    vm, to = random.choice(sorted(self._vmms.needed())), random.choice(self._peers)
+                    self._record.note("by hand", vm=vm, to=to.name)
+                    self._agent.migrate(vm, to, precopy_passes=random.choice([0, 1, None]))
 
     def _keep_verifying(self) -> None:
         while True:

@@ -76,7 +76,7 @@ def only_a_power_cut_loses_a_vm(story: Story) -> Iterator[str]:
 
 
 def outcomes_say_where_the_vm_is(story: Story) -> Iterator[str]:
-    for move in story.moves.values():
+    for move in story.moves_before_the_end:
         arrival = story.arrival(move)
         runs_later = any(before(move.began, e) for e in story.of("resumed", vm=move.vm))
         for role, where in endings(move).items():
@@ -147,6 +147,12 @@ def _moves_between(story: Story, order: Entry, until: Entry) -> list[Entry]:
     return [story.moves[start.id] for start in starts]
 
 
+def _is_by_hand(story: Story, move: Entry) -> bool:
+    orders = story.of("by hand", vm=move.vm, boot=move.boots["source"], to=move.destination)
+    (began,) = story.of("began", id=move.id, boot=move.boots["source"])
+    return any(abs(began.at - order.at) < 1 for order in orders)
+
+
 def _new_grants(story: Story, order: Entry, until: Entry, out: list[dict[str, str]]) -> list[str]:
     granted = [host["name"] for host in out if host["state"] == "STATE_REBOOTING"]
     grants = _between(story.of("granted"), order, until)
@@ -157,7 +163,9 @@ def a_cordon_holds(story: Story) -> Iterator[str]:
     for host in {boot.station for boot in story.of("boot", role="fleet-host")}:
         for order, until in _in_force(story, f"cordon {host}", f"uncordon {host}"):
             for move in _moves_between(story, order, until):
-                if move.destination == host:
+                arrival = story.arrival(move)
+                got_in = arrival is not None and before(arrival, until)
+                if move.destination == host and (got_in or not _is_by_hand(story, move)):
                     yield f"{move.vm} was sent to {host}"
             if host in _new_grants(story, order, until, [order.reply]):
                 yield f"{host} was granted a reboot"
@@ -171,7 +179,8 @@ def a_pause_holds(story: Story) -> Iterator[str]:
     for order, until in _in_force(story, "rollout pause", "rollout resume"):
         if order.reply["rollout"]["state"] != "STATE_PAUSED":
             continue
-        yield from (f"{move.id} began" for move in _moves_between(story, order, until))
+        moves = _moves_between(story, order, until)
+        yield from (f"{move.id} began" for move in moves if not _is_by_hand(story, move))
         granted = _new_grants(story, order, until, order.reply["out"])
         yield from (f"{host} was granted a reboot" for host in granted)
         for status in _between(_statuses(story), order, until):

@@ -57,7 +57,7 @@ def no_host_raises_an_alarm(story: Story) -> Iterator[str]:
 
 
 def every_move_ends(story: Story) -> Iterator[str]:
-    for move in story.moves.values():
+    for move in story.moves_before_the_end:
         for host, view in _views(move).items():
             if not view[-1].outcome and story.next_boot(view[-1].boot) is NEVER:
                 yield f"{move.id} of {move.vm} stays open on {host}, for {view[-1].waits_for!r}"

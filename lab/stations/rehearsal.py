@@ -66,6 +66,7 @@ def _start_fleet(rig: Rig, network: Network, desk: Machine) -> tuple[list[Machin
         machine.install("control", desk.address, *planners)
     for number, host in enumerate(hosts):
         flags = [f"--rack=rack-{number % 3}", "--ops-per-s=500", "--set=link.max_rate=0.2Gbit"]
+        flags += [name.replace("--host", "--peer") for name in names]
         host.install("fleet-host", desk.address, *planners, *flags, "--set=threads.realtime=false")
     operator = [*desk.station("fleet-operator", desk.address), *planners, f"--hosts={len(hosts)}"]
     return control + hosts, operator

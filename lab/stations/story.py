@@ -104,6 +104,11 @@ class Story:
             moves[began.id].boots.setdefault(began.role, began.boot)
         return moves
 
+    @property
+    def moves_before_the_end(self) -> list[Entry]:
+        """The record may stop in the middle of a later one."""
+        return [move for move in self.moves.values() if not before(self.end, move.began)]
+
     def next(self, entry: Entry, *events: str) -> Entry | None:
         """The first of those events of the entry's VM from then on, in the same boot."""
         later = (e for e in self.of(*events, vm=entry.vm, boot=entry.boot) if e.at >= entry.at)
