@@ -48,7 +48,7 @@ If Nova calls a move failed and the domain is on another host, the record has st
 Our proof says that no VM is there. But the *source's* nova-compute moves the record, some seconds after the domain has gone, and cleans up after the instance has lost its task. A reboot in between leaves the record behind.
 So the planner waits until that migration is closed, or for two minutes after the record has moved. It also waits for a move that Nova aimed at the host before it was disabled. No host reboots while Nova is down.
 
-After the reboot, Nova calls a service `up` for a minute after its last heartbeat, which a quick reboot fits into. So the host stays out until we have seen its time of heartbeat change, which costs 10 to 20 s a host.
+After the reboot, Nova calls a service `up` for a minute after its last heartbeat, which a quick reboot fits into. So the host stays out until we have seen its time of heartbeat change [twice](../bugs/fleet/version-write-passed-for-a-heartbeat.md), which costs 20 to 30 s a host.
 Otherwise Nova would send moves to a nova-compute that has yet to start, and a patch that breaks it would go on through the cell.
 
 ## "No valid host" is no failure

@@ -9,10 +9,10 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 ## Versions and tokens
 | we assume | where | |
 | --- | --- | --- |
-| `X-OpenStack-Nova-API-Version: 2.84` gives everything below. That is Ussuri. An older Nova answers 406, which the drain shows | History, 2.84 | Read and seen. The 406 is recalled |
+| `X-OpenStack-Nova-API-Version: 2.84` gives everything below. That is Ussuri. An older Nova answers 406, which the drain shows | History, 2.84 | Read and seen, with the 406 for a version that is too new |
 | `POST /v3/auth/tokens` with an application credential answers 201, with `X-Subject-Token`, the catalog, and `application_credential.access_rules` if it has any | Keystone's api-ref, `v3/application-credentials.inc` | Seen |
 | The catalog's one endpoint of type `compute`, in the region and for the interface given, is the base of all paths | | Seen |
-| An expired or revoked token gets 401 from the middleware, before Nova has done anything. So we log in and send the call once more, also a POST | keystonemiddleware's `auth_token` | The 401 is seen, the order is recalled |
+| An expired or revoked token gets 401 from the middleware, before Nova has done anything. So we log in and send the call once more, also a POST. `os-migrateLive` answers before it schedules, so no later 401 of another service reaches us | keystonemiddleware's `auth_token`, `__call__`; `api/openstack/compute/migrate_server.py` | Read, and the 401 is seen |
 | Nothing else is sent again by the client. After a timeout or a 5xx, a move may have begun. The next list shows it as `MIGRATING`, and it is followed. A second request meanwhile gets 409 | `compute/api.py`, `live_migrate` | Read and seen |
 | Nova uses the caller's token for other services until the move has ended. So a move begins with a token of at most a minute | [draining-through-nova.md](draining-through-nova.md) | Seen, with access rules. An expiry in mid-move was not tried |
 | An error's body is one object around `message`. Nova's own 404 has the key `itemNotFound`, and no other 404 means "deleted" | Ref, each "Error response codes" | Seen |
@@ -24,13 +24,15 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 | A service of a cell that is down has only `binary`, `host` and the status `UNKNOWN`. We then ask nothing else about that host | History, 2.69; `services.py`, `_get_service_detail` | Read |
 | `PUT /os-services/ID` with `status` and `disabled_reason` stores that reason, and enabling clears it | Ref `os-services.inc` | Seen |
 | Nova's own reasons begin with `AUTO: `, and it enables only those by itself | `virt/libvirt/driver.py`, `DISABLE_PREFIX` | The prefix is read, the rest recalled |
-| `updated_at` changes with each heartbeat, by default every 10 s, and with a PUT. Nothing else changes it while nova-compute is down | `services.py`; `servicegroup/drivers` | Seen in the demo. "Nothing else" is recalled |
-| The first heartbeat comes once nova-compute serves calls | `service.py`, `Service.start` | Recalled |
+| `updated_at` changes with each heartbeat, by default every 10 s, **and with any other write**: a PUT, or the new version that an upgraded nova-compute stores once, before it serves calls. So [two changes](../bugs/fleet/version-write-passed-for-a-heartbeat.md) that are not ours prove a heartbeat | `service.py`, `_update_service_ref`; `servicegroup/drivers/db.py` | Read, and the heartbeat is seen |
+| `state` is `up` for a minute after the last heartbeat, and no other write prolongs that | `servicegroup/drivers/db.py`, `is_up` | Read |
+| The first heartbeat comes once nova-compute serves calls | `service.py`, `Service.start` | Read |
 
 ## Instances
 | we assume | where | |
 | --- | --- | --- |
 | `GET /servers/detail?all_tenants=1&host=H` lists all projects' instances there. Without the right, Nova drops the filter and the fields `OS-EXT-SRV-ATTR:*` silently, so an instance without them is an error | Ref `servers.inc` | Seen with the right, recalled without |
+| A filtered list of instances or migrations [leaves out a cell that fails](../bugs/fleet/failing-cell-passed-for-an-empty-host.md), and still answers 200 | `compute/multi_cell_list.py` | Read and seen |
 | A page is full exactly if it has `servers_links`. The next has `marker=` the last id | `api/openstack/common.py`, `_get_collection_links` | Read and seen |
 | `OS-EXT-SRV-ATTR:instance_name` is libvirt's name, and `:host` is the service's host | Ref `servers.inc` | Seen |
 | `OS-EXT-STS:power_state` is 1 for running and 3 for paused | Ref `parameters.yaml` | 1 is seen, 3 recalled |

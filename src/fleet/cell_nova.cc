@@ -20,6 +20,8 @@ constexpr Duration kBetweenRounds = 1s;
 constexpr Duration kBetweenLists = 1min;
 // A nova-compute that is killed after the instance has moved leaves its migration open for good.
 constexpr Duration kTimeToCleanUp = 2min;
+// An upgraded nova-compute writes its new version once while it starts, and may yet die.
+constexpr int kChangesThatProveAHeartbeat = 2;
 constexpr const char* kNovasChoice = "a host of Nova's choice";
 
 void note_service(Host& host, const NovaServices& services) {
@@ -34,14 +36,21 @@ void note_service(Host& host, const NovaServices& services) {
   host.nova->service = found->second;
 }
 
+void note_pulse(NovaRecord::Pulse& pulse, const NovaHost& host) {
+  const auto before = std::exchange(pulse.heartbeat, host.service.heartbeat);
+  if (!host.service.is_up) {
+    pulse.changes = 0;
+  } else if (before && before != pulse.heartbeat && !host.was_changed) {
+    ++pulse.changes;
+  }
+}
+
 void note_answer(NovaRecord& record, const Result<NovaHost>& answer) {
   record.trouble = answer ? "" : answer.error().message;
   record.while_disabled.reset();
   if (!answer) return;
   record.service = answer->service;
-  NovaRecord::Pulse& pulse = record.pulse;
-  if (!pulse.first_heartbeat) pulse.first_heartbeat = record.service.heartbeat;
-  if (pulse.first_heartbeat != record.service.heartbeat) pulse.has_beaten = true;
+  note_pulse(record.pulse, *answer);
   if (!record.service.stays_disabled()) return record.unplaced.clear();
   record.while_disabled = *answer;
   for (const NovaInstance& instance : answer->instances) {
@@ -271,7 +280,8 @@ std::string Cell::awaited_of_nova(const Host& host) const {
   if (!record.service.stays_disabled() || !record.while_disabled)
     return "Nova has yet to disable it";
   if (has_rebooted(mark, host)) {
-    bool is_running = record.pulse.boot_id == host.facts.boot_id() && record.pulse.has_beaten;
+    bool is_running = record.pulse.boot_id == host.facts.boot_id() &&
+                      record.pulse.changes >= kChangesThatProveAHeartbeat;
     bool is_wanted = record.service.status == kDisabledByUs;
     return is_wanted && !is_running ? "its nova-compute has yet to report since the reboot" : "";
   }

@@ -29,7 +29,7 @@ struct NovaService {
   std::string id;
   Status status = Status::kEnabled;
   bool is_up = true;      // Nova goes on saying so for a minute after the last heartbeat.
-  std::string heartbeat;  // This text changes with each one.
+  std::string heartbeat;  // This text changes with each one, and with any other write.
 };
 
 // By Nova's name for their hosts.
@@ -78,6 +78,7 @@ struct NovaHost {
   NovaService service;
   std::vector<NovaInstance> instances;
   std::vector<std::string> arriving;  // Instances that Nova is moving to it.
+  bool was_changed = false;           // The errand has disabled or enabled the service.
 };
 
 struct NovaAnswers {
@@ -97,8 +98,8 @@ struct NovaRecord {
   // Whether nova-compute has run since the host booted.
   struct Pulse {
     std::string boot_id;
-    std::optional<std::string> first_heartbeat;  // Of those that were read after that boot.
-    bool has_beaten = false;
+    std::optional<std::string> heartbeat;  // The latest that was read after that boot.
+    int changes = 0;                       // Of that text, since the service was last down.
   };
 
   std::string name;

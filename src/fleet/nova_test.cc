@@ -46,11 +46,14 @@ class UnderNova : public CellTest {
       answers.hosts[name] = fail("it is down");
       if (is_down_) continue;
       NovaService::Status& status = nova_.at(errand.host).service.status;
+      const NovaService::Status before = status;
       if (errand.disabled && status != kDisabledByOthers)
         status = *errand.disabled ? kDisabledByUs : kEnabled;
+      if (status != before) nova_.at(errand.host).service.heartbeat += "+";
       asked_.insert(asked_.end(), errand.move.begin(), errand.move.end());
       for (const std::string& id : errand.follow) answers.endings.insert(endings_.extract(id));
       answers.hosts[name] = nova_.at(errand.host);
+      answers.hosts[name]->was_changed = status != before;
     }
     NovaServices services;
     for (const auto& [name, host] : nova_) services[name] = host.service;
@@ -83,8 +86,29 @@ class UnderNova : public CellTest {
     ASSERT_TRUE(may_reboot(host));
     reboot(host);
     rounds(1);
+    write_service(host);
+    write_service(host);
+  }
+
+  // A heartbeat does that, and so does any other change of the service's row.
+  void write_service(const std::string& host) {
     nova_[host].service.heartbeat += "+";
     rounds();
+  }
+
+  void reboot_b_in_a_rollout() {
+    elect();
+    start_rollout();
+    rounds();
+    ASSERT_TRUE(may_reboot("b"));
+    reboot("b");
+    rounds(10);
+  }
+
+  void expect_b_to_stay_out() {
+    EXPECT_THAT(cell_->status("b")->awaits_nova(), HasSubstr("nova-compute has yet to report"));
+    EXPECT_EQ(nova_["b"].service.status, kDisabledByUs);
+    EXPECT_THAT(asked_, IsEmpty());
   }
 
   v1::HostStatus status() { return cell_->status("a").value(); }
@@ -295,19 +319,35 @@ TEST_F(UnderNova, OfTwoHostsThatNeedEachOtherOneGivesItsTurnBack) {
 }
 
 TEST_F(UnderNova, AHostStaysOutUntilItsNovaComputeHasReportedSinceTheReboot) {
-  elect();
-  start_rollout();
+  reboot_b_in_a_rollout();
+  expect_b_to_stay_out();
+  write_service("b");
+  write_service("b");
   rounds();
-  ASSERT_TRUE(may_reboot("b"));
-  reboot("b");
-  rounds(10);
-  EXPECT_THAT(cell_->status("b")->awaits_nova(), HasSubstr("nova-compute has yet to report"));
-  EXPECT_EQ(nova_["b"].service.status, kDisabledByUs);
-  EXPECT_THAT(asked_, IsEmpty());
-  nova_["b"].service.heartbeat = "later";
-  rounds(6);
   EXPECT_EQ(nova_["b"].service.status, kEnabled);
   EXPECT_THAT(asked_, ElementsAre("big"));
+}
+
+TEST_F(UnderNova, AHostStaysOutIfItsUpgradedNovaComputeOnlyWritesItsVersion) {
+  reboot_b_in_a_rollout();
+  write_service("b");
+  rounds(10);
+  expect_b_to_stay_out();
+}
+
+TEST_F(UnderNova, ChangesOfAServiceThatIsDownAreNoHeartbeats) {
+  reboot_b_in_a_rollout();
+  nova_["b"].service.is_up = false;
+  for (int i = 0; i < 3; ++i) write_service("b");
+  expect_b_to_stay_out();
+}
+
+TEST_F(UnderNova, DisablingAServiceAgainIsNoHeartbeat) {
+  reboot_b_in_a_rollout();
+  write_service("b");
+  nova_["b"].service.status = kEnabled;
+  rounds();
+  expect_b_to_stay_out();
 }
 
 TEST_F(UnderNova, ARebootWaitsForAMoveThatNovaHasAimedAtTheHost) {

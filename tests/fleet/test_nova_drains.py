@@ -123,6 +123,42 @@ def test_a_rollout_gives_each_host_back_to_nova(cloud):
     assert int(status(cloud.plane)["rollout"]["moves_completed"]) == 1
 
 
+@pytest.mark.parametrize("failed_calls", [1, 4])
+def test_the_empty_list_of_a_failing_cell_does_not_grant_a_reboot(cloud, failed_calls):
+    nova, paths, failures = cloud.nova, [], []
+    unfinished = nova.add_server("instance-2", "b")
+
+    def fails_at_the_third_list(path, query):
+        paths.append(path + "?marker" * ("marker" in query))
+        if not failures and paths.count("/v2.1/servers/detail") == 3:
+            failures.extend(range(len(paths), len(paths) + failed_calls))
+        return len(paths) in failures
+
+    nova.is_cell_down = fails_at_the_third_list
+    cloud.plane.ask("drain", "b", "--detach")
+    wait_until(lambda: failures, "the cell to fail", every=0.05)
+
+    def has_polled_again():
+        assert "Nova" in refusal(cloud.b)
+        return paths[failures[-1] :].count("/v2.1/os-migrations") > 2
+
+    wait_until(has_polled_again, "two more looks at Nova", every=0.1)
+    del nova.servers[unfinished]
+    await_grant(cloud.b)
+
+
+def test_a_move_is_not_asked_for_again_under_a_token_with_access_rules(cloud):
+    nova = cloud.nova
+
+    def revoke():
+        nova.rules, nova.token, nova.spoilt = [{"service": "compute"}], "another", {}
+        return 401, recorded("expired token")
+
+    nova.spoilt = {"POST .*/action": revoke}
+    cloud.await_drain_saying("has access rules")
+    assert not nova.moving()
+
+
 def test_a_host_that_an_operator_has_disabled_in_nova_stays_so(cloud):
     nova, plane = cloud.nova, cloud.plane
     nova.services["a"] |= dict(status="disabled", disabled_reason="bad DIMM")
@@ -168,6 +204,7 @@ def test_any_planner_has_nova_force_complete_only_the_callers_own_moves(cloud):
     for spoilt, words in [
         ({"GET": (502, b"<html>")}, "502 Bad Gateway"),
         ({"GET": (200, b"<html>")}, "not JSON"),
+        ({"GET": (406, recorded("unknown version"))}, "406 Version 2.999 is not supported"),
         ({"GET": (200, {})}, "has no migrations"),
         ({"action": (409, recorded("late force-complete"))}, "invalid state for 'force_complete'"),
         ({"GET": (401, {}), "tokens": (201, [1])}, "Set region or interface"),

@@ -52,12 +52,14 @@ class _Handler(BaseHTTPRequestHandler):
 class FakeNova(contextlib.AbstractContextManager):
     """`spoilt` has answers that take the place of its own, by a pattern for "METHOD PATH".
 
+    The cell's database is down for each call for which `is_cell_down(path, query)` is true.
     A move that it is asked for goes on until the test ends it. Each page of servers has only one.
     """
 
     def __init__(self):
         self.services, self.servers, self.migrations, self.spoilt = {}, {}, [], {}
         self.changes, self.token, self.rules = [], "token-7c1", None
+        self.is_cell_down = lambda path, query: False
         self.lock, self._beats = threading.RLock(), itertools.count()
         self._server = HTTPServer(("127.0.0.1", 0), _Handler)
         self._server.nova, self.url = self, f"http://127.0.0.1:{self._server.server_port}"
@@ -109,12 +111,14 @@ class FakeNova(contextlib.AbstractContextManager):
     def answer(self, method, path, body, headers):
         for pattern, answer in dict(self.spoilt).items():
             if re.search(pattern, f"{method} {path}"):
-                return answer
+                return answer() if callable(answer) else answer
         if path == "/v3/auth/tokens":
             return self._log_in(body["auth"]["identity"]["application_credential"])
         if headers["X-Auth-Token"] != self.token:
             return 401, recorded("expired token")
         assert headers["X-OpenStack-Nova-API-Version"] == "2.84", "that of the recording"
+        if self.is_cell_down(path, body):
+            return self._answer_without_cell(path)
         if method != "GET":
             self.changes.append((path, body))
         match method, *path.split("/")[1:]:
@@ -132,6 +136,17 @@ class FakeNova(contextlib.AbstractContextManager):
             case _, "v2.1", "servers", its_id, *rest if its_id in self.servers:
                 return self._answer_for_server(its_id, rest, body)
         return 404, recorded("no such server")
+
+    def _answer_without_cell(self, path):
+        match path.split("/")[2:]:
+            case ["os-services"]:
+                unknown = dict(binary="nova-compute", status="UNKNOWN")
+                return 200, {"services": [unknown | dict(host=host) for host in self.services]}
+            case ["os-migrations"]:
+                return 200, {"migrations": []}
+            case ["servers", "detail"]:
+                return 200, {"servers": []}
+        return 500, {"computeFault": {"message": "Unexpected API Error."}}
 
     def _log_in(self, credential):
         if credential != dict(id="an-id", secret=SECRET):

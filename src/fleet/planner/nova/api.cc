@@ -145,15 +145,16 @@ Result<Api::Login> Api::log_in() {
   return login;
 }
 
-Result<> Api::prepare_for_a_move() {
-  Login login = login_.load();
-  if (login.token.empty() || now() > login.at + kFreshToken) login = PF_TRY(log_in());
-  if (!login.has_access_rules) return {};
-  return fail("nova.credential has access rules, and Nova would leave the instance in ERROR");
+Result<Json> Api::post_move(const std::string& path, const Json& body) {
+  if (now() > login_.load().at + kFreshToken) PF_TRY(log_in());
+  return call("POST", path, body, true);
 }
 
-Result<Json> Api::call(const char* method, const std::string& path, const Json& body) {
-  auto send_with = [&](const Login& login) {
+Result<Json> Api::call(const char* method, const std::string& path, const Json& body,
+                       bool starts_move) {
+  auto send_with = [&](const Login& login) -> Result<httplib::Response> {
+    if (starts_move && login.has_access_rules)
+      return fail("nova.credential has access rules, and Nova would leave the instance in ERROR");
     Result<httplib::Response> answer =
         send(method, login.url + path, body,
              {{"X-Auth-Token", login.token}, {"X-OpenStack-Nova-API-Version", kMicroversion}});

@@ -35,9 +35,9 @@ class Api {
   Result<Json> put(const std::string& path, const Json& body) { return call("PUT", path, body); }
 
   // Nova goes on to call other services with the token of whoever has asked for a move, and leaves
-  // the instance in ERROR if one refuses. This gets a new token, which then lasts as long as any
-  // can, unless the present one is only a minute old. It fails if the token has access rules.
-  Result<> prepare_for_a_move();
+  // the instance in ERROR if one refuses. So this posts with a token that is at most a minute old,
+  // and fails instead if that token has access rules.
+  Result<Json> post_move(const std::string& path, const Json& body);
 
  private:
   struct Login {
@@ -50,7 +50,8 @@ class Api {
   explicit Api(std::filesystem::path credential) : credential_(std::move(credential)) {}
 
   Result<Login> log_in();
-  Result<Json> call(const char* method, const std::string& path, const Json& body);
+  Result<Json> call(const char* method, const std::string& path, const Json& body,
+                    bool starts_move = false);
 
   const std::filesystem::path credential_;
   Synchronized<Login> login_;

@@ -62,6 +62,18 @@ Result<Json> get_part(Api& api, const std::string& path, const char* key) {
   return member(PF_TRY(get_with(api, path, key)), key);
 }
 
+// Nova answers 200 with an empty list for a cell whose database fails. So an empty list of a host's
+// counts only if it comes twice, and the cell lists that host's service after each.
+Result<Json> get_from_cell(Api& api, const std::string& host, const std::string& path,
+                           const char* key) {
+  for (int tries = 1;; ++tries) {
+    Json answer = PF_TRY(get_with(api, path, key));
+    if (!answer[key].empty()) return answer;
+    PF_TRY(find_service(api, host));
+    if (tries == 2) return answer;
+  }
+}
+
 // Returns null for an instance that has been deleted.
 Result<Json> get_server(Api& api, const std::string& instance) {
   Result<Json> server = get_part(api, path_of(instance), "server");
@@ -122,7 +134,7 @@ Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& ho
   std::string marker;
   for (int page = 0; page < kMostPages; ++page) {
     std::string path = "/servers/detail?all_tenants=1&host=" + escaped(host) + marker;
-    const Json answer = PF_TRY(get_with(api, path, "servers"));
+    const Json answer = PF_TRY(get_from_cell(api, host, path, "servers"));
     for (const Json& server : answer["servers"]) {
       if (text_in(server, kDomain).empty())
         return fail("Nova does not tell where instances are; check the role of nova.credential");
@@ -139,7 +151,8 @@ Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host
   std::string path =
       fmt::format("/os-migrations?host={}&limit={}", escaped(host), kLatestMigrations);
   std::vector<std::string> arriving;
-  for (const Json& migration : PF_TRY(get_part(api, path, "migrations"))) {
+  const Json answer = PF_TRY(get_from_cell(api, host, path, "migrations"));
+  for (const Json& migration : answer["migrations"]) {
     if (!is_open(migration) || text_in(migration, "dest_compute") != host) continue;
     const Json server = PF_TRY(get_server(api, text_in(migration, "instance_uuid")));
     if (NovaInstance instance = instance_of(server); instance.has_task)
@@ -149,9 +162,8 @@ Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host
 }
 
 Result<> start_move(Api& api, const std::string& instance) {
-  PF_TRY(api.prepare_for_a_move());
-  PF_TRY(api.post(path_of(instance) + "/action",
-                  {{"os-migrateLive", {{"host", nullptr}, {"block_migration", "auto"}}}}));
+  PF_TRY(api.post_move(path_of(instance) + "/action",
+                       {{"os-migrateLive", {{"host", nullptr}, {"block_migration", "auto"}}}}));
   return {};
 }
 
@@ -170,7 +182,7 @@ Result<std::optional<NovaEnding>> find_ending(Api& api, const std::string& insta
   std::string path =
       "/os-migrations?migration_type=live-migration&limit=1&instance_uuid=" + escaped(instance) +
       "&source_compute=" + escaped(from);
-  const Json latest = PF_TRY(get_part(api, path, "migrations"));
+  const Json latest = PF_TRY(get_from_cell(api, from, path, "migrations"))["migrations"];
   const Json migration = latest.empty() ? Json() : latest.front();
   NovaEnding ending{.is_cleaning_up = !migration.is_null() && is_open(migration)};
   if (has_left || ending.is_cleaning_up) {

@@ -55,12 +55,12 @@ NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& st
 }
 
 Result<NovaHost> Courier::carry(const NovaErrand& errand, Endings& endings) {
-  Result<NovaService> service = tend_service(errand);
+  Result<NovaHost> tended = tend_service(errand);
   for (const std::string& instance : errand.move) {
-    Result<> asked = service ? ask_for_move(instance) : std::unexpected(service.error());
+    Result<> asked = tended ? ask_for_move(instance) : std::unexpected(tended.error());
     if (!asked) endings[instance] = {NovaEnding::Kind::kNotBegun, asked.error().message};
   }
-  NovaHost host{.service = PF_TRY(std::move(service))};
+  NovaHost host = PF_TRY(std::move(tended));
   for (const std::string& instance : errand.follow) {
     if (auto ending = PF_TRY(find_ending(api_, instance, errand.host))) endings[instance] = *ending;
   }
@@ -70,16 +70,15 @@ Result<NovaHost> Courier::carry(const NovaErrand& errand, Endings& endings) {
   return host;
 }
 
-Result<NovaService> Courier::tend_service(const NovaErrand& errand) {
+Result<NovaHost> Courier::tend_service(const NovaErrand& errand) {
   NovaService service = PF_TRY(find_service(api_, errand.host));
   bool disables = errand.disabled == true && !service.stays_disabled();
   bool enables = errand.disabled == false && service.status == NovaService::Status::kDisabledByUs;
-  if (!disables && !enables) return service;
+  if (!disables && !enables) return NovaHost{.service = service};
   PF_TRY(check_in_office());
   PF_TRY(set_disabled(api_, service, disables));
   log::info(disables ? "disabled in Nova" : "enabled in Nova", {{"host", errand.host}});
-  // The change moves the service's time too, which must not pass for a heartbeat.
-  return find_service(api_, errand.host);
+  return NovaHost{.service = PF_TRY(find_service(api_, errand.host)), .was_changed = true};
 }
 
 Result<> Courier::ask_for_move(const std::string& instance) {

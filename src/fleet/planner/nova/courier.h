@@ -20,7 +20,7 @@ class Courier {
   void run(const std::stop_token& stop);
   NovaAnswers carry(const NovaErrands& errands, const std::stop_token& stop);
   Result<NovaHost> carry(const NovaErrand& errand, Endings& endings);
-  Result<NovaService> tend_service(const NovaErrand& errand);
+  Result<NovaHost> tend_service(const NovaErrand& errand);
   Result<> ask_for_move(const std::string& instance);
   Result<> check_in_office();
 
