@@ -41,7 +41,7 @@ and gdb showed nova-compute's main thread in `virNetClientSendWithReply`, waitin
 
 ## Debian 13
 Only OpenStack itself was tried, since there were no packages of ours. Nova 31 and Neutron 26 came up on Open vSwitch in user space. An instance booted, QEMU's own mover moved it twice, and it still answered. The guide's commands made a credential.
-That needs [nova-on-debian-13.patch](nova-on-debian-13.patch), which has not been run on Debian 12: the newer client exits with 1 after reading commands from its input, and sends a fixed address under a wrong key. `--debian trixie` fails without it.
+The newer client exits with 1 after reading commands from its input, and sends a fixed address under a wrong key, so the lab boots instances through the API.
 
 ## What the lab met in OpenStack
 | symptom | cause |

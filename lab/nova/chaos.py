@@ -107,30 +107,33 @@ class Chaos:
             raise RigError("the move has failed, though nothing stood in its way")
         self.tally[verdict] += 1
         server = self._site.server(self._guest)
-        if (server["status"], server[HOST]) == ("ACTIVE", owner.name):
-            self._check_guest(fault.reboots)
-            if fault.confuses_nova and owner is move.source:
-                self._clear_destination(move)
-            return verdict
-        side = "source" if server[HOST] == move.source.name else "destination"
-        verdict += f", but Nova has it in {server['status']} at the {side}"
-        if not fault.confuses_nova:
-            raise RigError(f"it has {verdict}: {server.get('fault', {}).get('message')}")
-        # Neutron may have unplugged it, for Nova's mistake.
-        owner.run("cd /sys/class/net; ip link set tap* master brq* up")
+        if (server["status"], server[HOST], server[TASK]) != ("ACTIVE", owner.name, None):
+            side = "source" if server[HOST] == move.source.name else "destination"
+            verdict += f", but Nova had it in {server['status']} at the {side}"
+            if not fault.confuses_nova:
+                raise RigError(f"it has {verdict}: {server.get('fault', {}).get('message')}")
+            self.tally["times Nova lost track"] += 1
+            if server[HOST] != owner.name and not self._native:
+                self._check_no_second_copy(self._site.hosts[server[HOST]])
+        if fault.confuses_nova and self._site.moves_of(self._guest)[-1]["status"] != "completed":
+            self._mend(owner, move.destination if owner is move.source else move.source)
+        self._check_record(owner)
         self._check_guest(fault.reboots)
-        self.tally["times Nova lost track"] += 1
-        if server[HOST] != owner.name and not self._native:
-            self._check_no_second_copy(self._site.hosts[server[HOST]])
-        self.start_afresh()
         return verdict
 
-    def _clear_destination(self, move: Move) -> None:
-        """A nova-compute that restarts aborts its move, and does not roll that back. Nova would
-        then refuse that destination, until an operator has done this."""
-        instance = self._site.server(self._guest)["id"]
-        self._site.control.run(f"bash /srv/lab/openstack.sh unbind {instance}")
-        move.destination.run(f"rm -rf /var/lib/nova/instances/{instance}")
+    def _mend(self, owner: Host, other: Host) -> None:
+        """Nova neither finishes nor rolls back a move that it has lost track of."""
+        self._site.await_hosts()
+        self._site.mend_record(self._guest, other)
+        self.tally["records mended by the guide"] += 1
+        holders = self._site.holders_of_room()
+        if holders != [owner.name]:
+            raise RigError(f"it runs on {owner.name}, but Placement has room in use on {holders}")
+
+    def _check_record(self, owner: Host) -> None:
+        server = self._site.server(self._guest)
+        if (server["status"], server[HOST], server[TASK]) != ("ACTIVE", owner.name, None):
+            raise RigError(f"Nova's record has ended up {server['status']} on {server[HOST]}")
 
     def _check_no_second_copy(self, host: Host) -> None:
         """A hard reboot is the usual remedy, and starts the instance where Nova has it."""

@@ -35,6 +35,12 @@ _GUIDE = Path(__file__).parents[2] / "docs/openstack.md"
 Guest = LoadedDomain | PostgresDomain
 
 
+def commands_under(heading: str) -> list[str]:
+    """The blocks of commands in the guide's section whose heading begins so."""
+    (section,) = (it for it in _GUIDE.read_text().split("\n## ") if it.startswith(heading))
+    return re.findall(r"```sh\n(.*?)```", section, re.S)
+
+
 class Cloud(Site):
     """Clients are in the site's own network, whose bridge br0 joins the hosts' eth1. Its br1
     joins their eth0, which carries OpenStack, Ceph and the moves.
@@ -107,25 +113,31 @@ class Cloud(Site):
 
     def follow(self, *steps: int, timeout_s: float = SLOW_S) -> None:
         """Runs the commands in those numbered sections of the guide."""
-        sections = re.split(r"^## \d\. ", _GUIDE.read_text(), flags=re.M)
-        text = "".join(sections[step] for step in steps)
-        for script, where in re.findall(r"```sh\n(# On (each|the) .*?)```", text, re.S):
+        for script in (it for step in steps for it in commands_under(f"{step}. ")):
             print(f"\n{script}", end="", flush=True)
-            if where == "each":
+            if script.startswith("# On each"):
                 self.on_each(lambda host: host.run(script))
             else:
                 self.control.show(script, timeout_s)
 
     def openstack(self, words: str) -> Any:
         """Runs a command of the client, and returns its answer."""
-        return json.loads(self.control.run(f". ./openrc; openstack {words} -f json 2>/dev/null"))
+        script = f"said=$(mktemp); openstack {words} -f json 2>$said || ! cat $said"
+        return json.loads(self.control.run(f". ./openrc; {script}"))
 
-    def nova(self, path: str, body: Any = None, method: str = "") -> Any:
+    def nova(self, path: str, body: Any = None, method: str = "", version: str = "2.84") -> Any:
         """Calls Nova as its administrator, which is far quicker than the client. With a `body` it
         posts. A refusal is returned like any answer."""
-        headers = {"X-Auth-Token": self._token, "X-OpenStack-Nova-API-Version": "2.84"}
+        method = method or ("POST" if body else "GET")
+        return self._ask(8774, method, f"/v2.1{path}", f"compute {version}", body)
+
+    def _placement(self, path: str) -> Any:
+        return self._ask(8778, "GET", f"/resource_providers{path}", "placement 1.22")
+
+    def _ask(self, port: int, method: str, path: str, version: str, body: Any = None) -> Any:
+        headers = {"X-Auth-Token": self._token, "OpenStack-API-Version": version}
         headers["Content-Type"] = "application/json"
-        connection = http.client.HTTPConnection(ADDRESSES["control"], 8774, timeout=SLOW_S)
+        connection = http.client.HTTPConnection(ADDRESSES["control"], port, timeout=SLOW_S)
 
         def connect() -> bool:
             with contextlib.suppress(ConnectionRefusedError):
@@ -133,9 +145,8 @@ class Cloud(Site):
             return connection.sock is not None
 
         with contextlib.closing(connection):
-            wait_until(connect, "nova-api", every=0.5)
-            method = method or ("POST" if body else "GET")
-            connection.request(method, f"/v2.1{path}", body and json.dumps(body), headers)
+            wait_until(connect, f"port {port} of the controller", every=0.5)
+            connection.request(method, path, body and json.dumps(body), headers)
             return json.loads(connection.getresponse().read() or "null")
 
     def server(self, guest: Domain) -> Any:
@@ -182,12 +193,17 @@ class Cloud(Site):
     def is_at_rest(self, guest: Domain) -> bool:
         return self.moves_of(guest)[-1]["status"] in ENDINGS and not self.server(guest)[TASK]
 
-    def boot(self, guest: Guest, host: Host, flavour: str = "huge", options: str = "") -> None:
+    def boot(self, guest: Guest, host: Host, flavour: str = "huge", group: str = "") -> None:
         if guest not in self._images:
             self._images[guest] = self._upload_image(guest)
-        words = f"server create --flavor {flavour} --image {self._images[guest]} {options}"
-        words += f" --host {host.name} --nic net-id=net,v4-fixed-ip={guest.address} {guest.name}"
-        self._ids[guest] = self.openstack(words)["id"]
+        server: dict[str, Any] = dict(name=guest.name, flavorRef=flavour, host=host.name)
+        server["imageRef"] = self._images[guest]
+        server["networks"] = [dict(uuid=self._network, fixed_ip=guest.address)]
+        hints = {"group": group} if group else {}
+        answer = self.nova("/servers", {"server": server, "os:scheduler_hints": hints})
+        if "server" not in answer:
+            raise RigError(f"Nova will not start {guest.name}: {answer}")
+        self._ids[guest] = answer["server"]["id"]
 
         def is_up() -> bool:
             if (server := self.server(guest))["status"] == "ERROR":
@@ -195,6 +211,21 @@ class Cloud(Site):
             return bool(server["status"] == "ACTIVE" and guest.is_up())
 
         wait_until(is_up, f"{guest.name} to boot", timeout=SLOW_S, every=1)
+
+    def mend_record(self, guest: Domain, other: Host) -> None:
+        """Follows the guide, after a move between the host that runs the guest and `other`."""
+        instance = f"instance={self._ids[guest]}\n"
+        on_other, on_controller = commands_under("Mending")
+        if self.server(guest)[TASK]:
+            self.nova(f"{self.path_of(guest)}/action", {"os-resetState": {"state": "active"}})
+        other.run(instance + on_other)
+        self.control.run(instance + on_controller)
+
+    def holders_of_room(self) -> list[str]:
+        """The hosts on which Placement has anything in use."""
+        hosts = self._placement("")["resource_providers"]
+        usages = {it["name"]: self._placement(f"/{it['uuid']}/usages")["usages"] for it in hosts}
+        return [name for name, used in usages.items() if any(used.values())]
 
     def delete(self, guest: Domain) -> None:
         """Also ends a domain of it that Nova has lost track of."""
@@ -213,17 +244,24 @@ class Cloud(Site):
         return twin
 
     def await_hosts(self) -> None:
-        """Nova disables a host whose libvirtd has restarted, until it next calls that."""
+        """Nova disables a host whose libvirtd has restarted, until it next calls that.
+        Placement hears of it only later."""
 
         def are_enabled() -> bool:
             services = self.nova("/os-services?binary=nova-compute")["services"]
-            return all((it["status"], it["state"]) == ("enabled", "up") for it in services)
+            if any((it["status"], it["state"]) != ("enabled", "up") for it in services):
+                return False
+            return not self._placement("?required=COMPUTE_STATUS_DISABLED")["resource_providers"]
 
         wait_until(are_enabled, "Nova to enable its hosts", timeout=SLOW_S, every=1)
 
     @functools.cached_property
     def _token(self) -> str:
         return str(self.openstack("token issue")["id"])
+
+    @functools.cached_property
+    def _network(self) -> str:
+        return str(self.openstack("network show net")["id"])
 
     @functools.cached_property
     def _linux(self) -> str:

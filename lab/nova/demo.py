@@ -42,7 +42,7 @@ class Demo:
         site.boot(self.storm, a)
         site.boot(self.database, b)
         for guest, host in zip(self.pair, (b, c)):
-            site.boot(guest, host, "ordinary", f"--hint group={group}")
+            site.boot(guest, host, "ordinary", group)
 
     def start_clients(self) -> None:
         self._redis = Client(self.site).__enter__()

@@ -10,7 +10,7 @@ from typing import ContextManager, NamedTuple
 from libvirt.domain import LoadedDomain
 from rig import RigError, wait_until
 
-from .cloud import HOST, SLOW_S, TASK, Cloud
+from .cloud import ENDINGS, HOST, SLOW_S, Cloud
 from .hosts import Host
 
 Strike = Callable[[], object]
@@ -54,15 +54,22 @@ def _evacuate(move: Move) -> None:
     destination.cut_power()
     (service,) = site.nova(f"/os-services?host={destination.name}")["services"]
     site.nova(f"/os-services/{service['id']}", {"forced_down": True}, "PUT")
+
+    def is_evacuated() -> bool:
+        """The instance loses its task first, then gets its new host, and then the record ends."""
+        move = site.moves_of(guest)[-1]
+        return move["migration_type"] == "evacuation" and move["status"] in ("done", *ENDINGS)
+
     try:
         if refusal := site.nova(
             f"{site.path_of(guest)}/action", {"evacuate": {"host": source.name}}
         ):
             raise RigError(f"Nova will not evacuate it: {refusal}")
-        wait_until(lambda: not site.server(guest)[TASK], "the evacuation", SLOW_S, every=1)
+        wait_until(is_evacuated, "the evacuation", SLOW_S, every=1)
     finally:
         destination.power_on()
     if site.server(guest)[HOST] != source.name:
+        site.nova(f"/os-services/{service['id']}", {"forced_down": False}, "PUT")
         raise RigError(f"the evacuation has failed: {site.fault_of(guest)}")
 
     def is_cleaned_up() -> bool:

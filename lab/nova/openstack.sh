@@ -31,6 +31,8 @@ together() {
   for step; do "$step" & steps+=($!); done
   for step in "${steps[@]}"; do wait "$step"; done
 }
+# Runs a command of the client for each line, in one process. Debian 13's then exits with 1.
+openstack_lines() { openstack >/dev/null || true; }
 await_port() { until nc -z control "$1"; do sleep 0.5; done; }
 # set_keys FILE 'KEY = VALUE'...: in a packaged file of ours, which has each as a comment.
 set_keys() { for line in "${@:2}"; do sed -i "s|^#${line%% *} = .*|$line|" "/etc/pageferry/$1"; done; }
@@ -81,9 +83,9 @@ start_keystone() {
     for side in public internal; do
       echo "endpoint create --region RegionOne ${service%=*} $side http://control:${service#*=}"
     done
-  done | openstack >/dev/null
+  done | openstack_lines
   # Newer Neutrons let only that role bind ports.
-  printf '%s\n' 'role create --or-show service' 'role add service --project admin --user admin' | openstack >/dev/null
+  printf '%s\n' 'role create --or-show service' 'role add service --project admin --user admin' | openstack_lines
 }
 fill_placement() { placement-manage db sync; }
 fill_glance() { glance-manage db_sync; }
@@ -131,22 +133,13 @@ compute)
 populate)
   . ~/openrc
   # Any other size of disk would add zeros to a guest's, which it would count as wrong data.
-  openstack >/dev/null <<END
+  openstack_lines <<END
 network create --share --provider-network-type flat --provider-physical-network net net
 subnet create --network net --no-dhcp --subnet-range 10.0.0.0/24 net
 flavor create --id huge --ram 256 --disk 0 --vcpus 2 --property hw:mem_page_size=2MB huge
 flavor create --id ordinary --ram 256 --disk 0 --vcpus 2 ordinary
 END
   until [ "$(openstack hypervisor list -f value | wc -l)" = 3 ]; do nova-manage cell_v2 discover_hosts; done
-  ;;
-unbind) # INSTANCE: deletes the bindings that a move has left on other hosts.
-  . ~/openrc
-  neutron() { curl -fsS -H "X-Auth-Token: $token" -X "$1" "control:9696/v2.0/$2"; }
-  token=$(openstack token issue -f value -c id)
-  port=$(neutron GET "ports?device_id=$2" | jq -r '.ports[0].id')
-  for host in $(neutron GET "ports/$port/bindings" | jq -r '.bindings[] | select(.status == "INACTIVE").host'); do
-    neutron DELETE "ports/$port/bindings/$host"
-  done
   ;;
 mend-neutron) # Debian 12's fails the second of two calls that activate one port: see docs/openstack.md.
   plugin=/usr/lib/python3/dist-packages/neutron/plugins/ml2/plugin.py

@@ -37,6 +37,7 @@ def run(site: Cloud, guest: Guest) -> None:
     answers["expired token"] = json.loads(
         site.control.run("curl -sS -H 'X-Auth-Token: old' control:8774/v2.1/servers")
     )
+    answers["unknown version"] = site.nova("/servers", version="2.999")
     services = site.nova("/os-services?binary=nova-compute")["services"]
     others = [f"/os-services/{it['id']}" for it in services if it["host"] != host.name]
     for service in others:
