@@ -51,16 +51,6 @@ def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link
         assert done.returncode == 0
 
 
-@known_issue("a source that is slow to read its lanes takes their lateness for the link's")
-def test_a_starved_source_finds_the_links_true_rate():
-    """About one seed in 300 shows it, and a change of the core's timing moves which."""
-    until_one_fails = "--family=starved --seed=655445431 --seeds=2000 --failures=1 --jobs=4".split()
-    done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
-    assert done.returncode == 0 or b'breaks "true rate"' in done.stdout + done.stderr
-    with the_known_issue():
-        assert done.returncode == 0
-
-
 @known_issue("many vCPUs that fault together wait for cores, locks and copies")
 def test_a_databases_faults_are_served_within_5_ms(bench):  # noqa: F811
     reports = [play(bench, name) for name in ("database-2m", "thin-storm", "crowd")]

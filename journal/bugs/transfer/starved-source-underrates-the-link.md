@@ -1,14 +1,27 @@
-# A starved source takes the link for slower than it is
+# A starved source took the link for slower than it is
 
-**Open.** In the simulator's family `starved`, a few seeds break "true rate": over the whole move, the source's estimate of the link is
-70 to 79% of the truth, where 80% is required. That costs time, and no seed gave a wrong answer.
+**Fixed.** In the simulator's family `starved`, 7 of the first 900 seeds broke "true rate": over the whole move, the source's estimate of the link was
+69 to 74% of the truth, where 80% is required. That cost time, and no seed gave a wrong answer. It also held back [resting bulk in a burst](../../decisions/direct-path.md).
 
-**How often.** Of seeds 1 to 900, d7f2b579 fails one (865), and c8127a15 fails three. The whole check of c8127a15 drew one more, 655445431,
-which d7f2b579 passes. A check draws 100 such seeds from the simulator's sources, so about one change of those sources in four will meet one.
+**Cause.** We logged each round that `Capacity` judged, in seeds 240 and 655445431.
+- Late rounds are excused while frames overtake each other. But when every core stalls at once, or few frames are under way, none is overtaken for 10 to 30 ms.
+  Two late rounds then cut the rate by a quarter. That happened 13 times in the 4 s of seed 240.
+- The guard against that, "a slow link also spaces frames out", says nothing for a starved source, which spaces them out itself. Those rounds carried 1 to 6 Gbit of 10.
+- The climb is made for a link whose limit is near: 32 KiB a round, and less in the first 48. With rounds of 2 to 10 ms it took over 200 ms to undo one cut, and the next came first.
 
-**The cause is not traced.** In each seed that was looked at, the source takes over 200 µs to read any frame. Our guess is that `Capacity` slows down after a stall,
-and then climbs too slowly, since its step is 32 KiB for each round and such a source has long rounds.
+So the earlier guess was half of it. For 10 ms, such a path cannot be told from a slow link. What was wrong is how long the cut was believed.
 
-It also holds back [resting bulk in a burst](../../decisions/direct-path.md), with which the fixed seeds 6 and 71 fail in the same way.
+**Cure.** If a frame was overtaken within 50 ms before a cut, or at any time since, each round that is on time on average raises the rate by a sixteenth, up to where it was.
+That ends once the link proves full at the lower rate. Hosts that do not stall climb as before, so the bound on bulk is as safe as it was, and a slower link is found as soon.
 
-To see it: `./dev sim --family starved --seed 655445431 --trace`. The expected failure is in [test_promised_latency.py](../../../tests/transfer/test_promised_latency.py).
+| | seeds | failed | the three lowest estimates, % | mean |
+| --- | --- | --- | --- | --- |
+| As it was | 1 to 900 | 7 | 69, 70, 71 | |
+| Undo a cut at once, when the rate is an eighth over what the late rounds carried | 1 to 900 | 0 | 83.7, 93.3, 94.4 | 99.7 |
+| **A sixteenth for each calm round** | 1,001 to 2,000 | 0 | 93.4, 97.0, 97.1 | 99.8 |
+
+The first try never undid a cut whose round had carried much, as in seed 724. The second gives that seed 97.4%.
+
+**Not tried.** Excusing late rounds for longer would delay finding every slow link that loses packets. Excusing them when reports come late would hide a slow link, whose frames take long to read.
+
+**Tests.** `Capacity.TakesACutBackWithinAFewRoundsOnlyWhereHostsStall`, `FlowTest.KeepsTheRateOfASlowerLinkThoughLostPacketsLetFramesOvertake`, and three seeds in [seeds.txt](../../../lab/seeds.txt).
