@@ -64,8 +64,10 @@ class Hindered(Usual):
     def redraw(dice: random.Random, plan: Plan) -> Plan:
         """libvirt's own faults are left out: QEMU's migration does not survive all of them."""
         harms = [(f"{do} agent", end) for do in ("kill", "stop") for end in _ENDS]
-        harms += [(f"block {what}", "source") for what in ("agents", "urgent", "urgent", "bulk")]
-        faults: list[dict[str, Any]] = []
+        harms += [(f"block {what}", "source") for what in ("agents", "urgent", "bulk")]
+        # With one port closed for long, the agents can still agree on a key for QEMU.
+        closed = dice.choice(["block urgent", "block urgent", "block bulk", "block agents"])
+        faults = [_fault(closed, "source", "start", 0, 8)] * (dice.random() < 0.6)
         for kind, end in dice.sample(harms, dice.choice((0, 1, 1, 1, 2))):
             at, delay = dice.choice(["start"] * 4 + ["precopy", "pause"]), dice.uniform(0, 1.5)
             if not any(f["end"] == end and f["kind"].endswith(kind.split()[1]) for f in faults):
