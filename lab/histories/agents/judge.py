@@ -1297,7 +1297,8 @@ class Judge:
     def turns(self, m):
         shown = [s for s in m.seen[m.source] if not s["watch"]]
         self.tally["moves that awaited a turn"] += any(s.get("awaits_turn") for s in shown)
-        waiting = [s for s in shown if s.get("awaits_turn")]
+        # A move that has begun also sets `awaits_turn`, while it stands still for a postcopy.
+        waiting = [s for s in shown if s["waiting_for"].startswith("its turn")]
         # A new agent queues again, with what the last had sent.
         for s in waiting:
             if not self.r.restarts(m.source, m.began, s["t"]):
