@@ -10,7 +10,9 @@ constexpr LaneId kListener = urgent(0);
 // A paused VM whose pages each lack some blocks at the destination, with eight idle urgent lanes.
 class Storm {
  public:
-  explicit Storm(BlockMask lacking = 1, uint16_t peer_version = wire::kVersion) {
+  explicit Storm(BlockMask lacking = 1, uint16_t peer_version = wire::kVersion,
+                 uint64_t page_bytes = 2 * kMiB)
+      : test_{{}, {{kGiB, page_bytes}}} {
     sender_.handle_peer_version(peer_version);
     sender_.flow().handle_greeting(400us);
     sender_.freeze();
@@ -26,6 +28,11 @@ class Storm {
     for (; pages > 0; --pages) requests.push_back({{asked_++}});
     sender_.handle_requests(requests, now_);
     return poll(kListener);
+  }
+
+  // The last scan finds all memory written.
+  void scan() {
+    while (auto next = sweep_.next_scan()) sweep_.handle_scanned(*next, Findings(*next));
   }
 
   SourceStep poll(LaneId lane) { return sender_.poll(lane, now_); }
@@ -50,7 +57,7 @@ class Storm {
  private:
   Instant now_ = kStart;
   uint64_t asked_ = 0;
-  TestLedger test_{{}, {{kGiB, 2 * kMiB}}};
+  TestLedger test_;
   BlockTable table_{test_.ledger};
   Sweep sweep_{table_};
   LinkScheduler link_{Rate::gbit(25), 2 * kChunkBytes};
@@ -92,6 +99,39 @@ TEST(Storm, ManyWaitingPagesWakeAllLanesAndAFewLargeOnesOnlyThree) {
   Storm few(kAllBlocks);
   few.ask_for(4);
   EXPECT_EQ(count_lanes_that_join(few), 3);
+}
+
+TEST(Storm, SmallPagesWakeOnlyAsManyLanesAsTheyFillBatches) {
+  Storm storm(kAllBlocks, wire::kVersion, kBlockBytes);
+  storm.ask_for(15);
+  EXPECT_EQ(storm.woken().size(), 1);
+  Batch batch = storm.take(urgent(1));
+  EXPECT_EQ(batch.size(), 8);
+  EXPECT_TRUE(storm.finish(urgent(1), batch));
+  EXPECT_TRUE(storm.woken().empty());
+  storm.ask_for(300);
+  EXPECT_EQ(count_lanes_that_join(storm), 6);
+}
+
+TEST(Storm, BulkRestsInABurstOfSmallPagesButNotInAStormThatLasts) {
+  Storm storm(kAllBlocks, wire::kVersion, kBlockBytes);
+  storm.sender().handle_lane_up(kBulkLane);
+  storm.scan();
+  storm.ask_for(40);
+  EXPECT_TRUE(std::holds_alternative<Wait>(storm.poll(kBulkLane)));
+  storm.pass(20ms);
+  storm.poll(urgent(1));
+  EXPECT_TRUE(std::holds_alternative<Batch>(storm.poll(kBulkLane)));
+}
+
+TEST(Burst, IsAtMostAFifthOfTheTimeHoweverOftenStormsCome) {
+  Burst burst;
+  int in_bursts = 0;
+  for (int ms = 0; ms < 10'000; ++ms) {
+    burst.handle_time(ms % 10 < 5, kStart + 1ms * ms);
+    in_bursts += burst.is_on() ? 1 : 0;
+  }
+  EXPECT_THAT(in_bursts, testing::AllOf(testing::Ge(1000), testing::Le(2050)));
 }
 
 TEST(Storm, AnotherLaneTakesOverTheBatchOfALaneThatHasLostItsCore) {
