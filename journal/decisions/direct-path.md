@@ -6,7 +6,7 @@ of the time, eight threads waited for it, and the link was 55 to 65% busy. A pro
 **Choice.** Faults keep their one path, through the core. Its turns are now fewer and shorter, and a storm is spread evenly over the lanes. The direct path was not built,
 since the slowest faults no longer spend their time at that lock. **5 ms in every run is not yet shown:** [what ships](../measurements/where-the-time-goes.md) had 4.2 to 4.3 ms on thin-storm, and 5.0 to 5.4 on small pages.
 [The prototype](direct-path-prototype.patch) applies to 78979d0c. [The trial](direct-path-trial.patch) has the switches, and the script that splits faults into stages.
-It goes on top of [the patch that rests bulk](direct-path-resting-bulk.patch), and may need a hand to apply.
+It may need a hand to apply.
 
 ## The options
 The p99 is in ms, on quiet machines of 32 EPYC cores. Most cells are single runs. "The destination" is [its own changes](the-destination-in-a-storm.md).
@@ -69,21 +69,19 @@ These are means, in ms, of single runs. The link's queue stands at the source, a
 A lane could have 700 µs of reading by our guess, which was 20 µs for each page. A reader that was slower, or had no core, collected dozens of pages while other lanes stood idle. So, while 32 pages are waiting or on their way,
 **a lane takes no faults if it has more to read than the lanes' mean**, and the least loaded is woken first. That needs no true figure for a page, and still fills a long path.
 
-## Built, and not shipped
-[A patch](direct-path-resting-bulk.patch) has two more changes for small pages:
+## Small pages
+Two more changes for small pages waited for a cure of the link's estimate, and have shipped since:
 - **Small pages share batches.** Requests trickle in as vCPUs wake, so the old rule, eight in the queue, seldom held: 19,400 faults went in 11,500 batches. Pages on their way now count too, and a lane is woken for each eight that wait.
 - **Bulk keeps to three lanes, and rests in a burst.** On small pages its sixteen threads held nine cores, and woken vCPUs waited 2 ms for one. A storm that lasts is ended by bulk, so it rests for 20 ms at most, and a fifth of the time.
 
-With them, two fixed seeds of the simulator's family `starved`, 6 and 71, break "true rate": a link of 10 Gbit is taken for 7.2. That check fails without them too, but less often:
+With them, two fixed seeds of the simulator's family `starved`, 6 and 71, broke "true rate": a link of 10 Gbit was taken for 7.2. That check failed without them too, but less often:
 
 | | seeds that fail |
 | --- | --- |
 | none of the three | 3 of 900 |
-| the even spread, which ships | 3 of 900 |
+| the even spread | 3 of 900 |
 | and shared batches | 7 of 900 |
 | and bulk's changes | 3 of 300 |
-
-Why `Capacity` stays low there was not traced. Mend that first, since resting bulk looks like the largest gain that is left on small pages.
 
 ## What each gains
 Most of the timings were made on a machine with other work, or with steal. There the prototype itself had 6.8 and 8.9 ms, so the guest's p99 says little, and the link's use says more.
