@@ -6,7 +6,7 @@ import time
 import pytest
 from fake_vmm import FakeVmm
 from rig import wait_until
-from support import ENDLESS, QUERIES, assert_moved, spec
+from support import ENDLESS, QUERIES, REWRITER, assert_moved, spec
 from support.handover.last_word import stall
 from support.staging import Staged, restart
 from support.wire import BLOCK, Chunk, Mismatch, Patches, TagReply, TagRequest
@@ -42,6 +42,10 @@ class Precopy:
     def assert_moves(self):
         self.a.switch_over(self.id)
         assert_moved(self.vm, self.a, self.b, self.leaving, self.arriving)
+
+
+def count_pieces(patches):
+    return len(patches.updates) // 32
 
 
 def count_blocks(patches):
@@ -111,15 +115,17 @@ def test_data_that_is_all_new_travels_whole(a, b, relay):
     assert not any(frame.size or count_blocks(frame) for frame in relay.delivered(Patches))
 
 
-def test_so_does_all_new_data_that_a_dirty_log_tells_of(rig, a, b, relay):
-    precopy = Precopy(rig, a, b, relay, spec("16MiB", dirty_log=True), is_halted=True)
+@pytest.mark.parametrize("writer", [REWRITER, QUERIES], ids=["dense", "scattered"])
+def test_so_does_all_new_data_that_a_dirty_log_tells_of(rig, a, b, relay, writer):
+    vm_spec = spec("16MiB", groups=[writer], dirty_log=True)
+    precopy = Precopy(rig, a, b, relay, vm_spec, is_halted=True)
 
     def await_copy():
         passes = a.status(precopy.id).passes
         a.wait(precopy.id, lambda now: now.passes > passes + 2 and not now.remaining_bytes)
 
     def pieces():
-        batched = sum(len(frame.updates) // 32 for frame in relay.delivered(Patches) if frame.size)
+        batched = sum(count_pieces(frame) for frame in relay.delivered(Patches) if frame.size)
         return len(relay.delivered(Chunk)) + batched
 
     await_copy()
@@ -131,9 +137,12 @@ def test_so_does_all_new_data_that_a_dirty_log_tells_of(rig, a, b, relay):
         a.resume()
         await_copy()
     assert a.status(precopy.id).tracking == "log"
-    # Small pieces share a frame, in which each block is a patch that has all of its slices.
-    whole = BLOCK + 84
-    assert all(frame.size == whole * count_blocks(frame) for frame in relay.delivered(Patches))
+    frames = [frame for frame in relay.delivered(Patches) if frame.size or count_blocks(frame)]
+    assert writer is QUERIES or not frames
+    # Only many small pieces share a frame, in which each block is a patch with all of its slices.
+    for frame in frames:
+        assert count_pieces(frame) >= 4 and count_blocks(frame) <= 16 * count_pieces(frame)
+        assert frame.size == (BLOCK + 84) * count_blocks(frame)
     precopy.leaving.verify(resume=True)
     precopy.assert_moves()
 
