@@ -43,7 +43,7 @@ class FrameWriter {
 inline Result<> FrameWriter::send_payload(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     if (written_ == WriteGate::kSliceBytes) {
-      if (is_inside_) PF_TRY(connection_.flush());
+      if (is_inside_) PF_TRY(connection_.flush_packets());
       end_slice();
     }
     if (written_ == 0) begin_slice();

@@ -78,6 +78,9 @@ class Stream {
 
   // Sends all that the socket will take. Returns true when nothing is pending.
   Result<bool> flush();
+  // The same where more will be written. It keeps back a rest of up to kMostKeptBack, since a
+  // packet costs the kernel nearly as much however little it holds.
+  Result<> flush_packets();
 
   // Ends the connection gracefully: flushes, and discards input until the peer has closed too.
   // Call this after each poll, until it returns true or the caller's patience ends.
@@ -97,6 +100,7 @@ class Stream {
   Instant arrived_by() const;
 
   static constexpr size_t kRecordBytes = kTlsRecordBytes;
+  static constexpr size_t kMostKeptBack = 8 * kKiB;
 
  private:
   struct State;

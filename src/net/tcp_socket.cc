@@ -95,6 +95,15 @@ TcpState read_state(int socket) {
           .has_unsent = info.tcpi_notsent_bytes > 0};
 }
 
+size_t packet_bytes(int socket) {
+  // A packet has 64 KiB at most, with room for its headers.
+  constexpr size_t kMostBytes = size_t{45} * 1448;
+  // Only loopback has larger segments, and those grow with the peer's window.
+  constexpr int kLargestSegment = 16 * kKiB;
+  int segment = get<int>(socket, IPPROTO_TCP, TCP_MAXSEG);
+  return segment > 0 && segment < kLargestSegment ? kMostBytes / segment * segment : kMostBytes;
+}
+
 void acknowledge_now(int socket) {
   int on = 1;
   ::setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);

@@ -41,6 +41,9 @@ struct TcpState {
 };
 TcpState read_state(int socket);
 
+// The most bytes, in whole segments, that the kernel passes down its stack as one packet.
+size_t packet_bytes(int socket);
+
 // Sends any acknowledgement that the kernel is delaying.
 void acknowledge_now(int socket);
 

@@ -1,6 +1,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "net/tcp_socket.h"
 #include "net/testing.h"
 
 namespace pageferry::test {
@@ -25,6 +26,20 @@ TEST(TcpSocket, BothEndsHaveALanesOptions) {
     EXPECT_GE(option(socket, SOL_SOCKET, SO_RCVBUF), 400'000);
   }
   EXPECT_EQ(read_grants(server).congestion_control, "reno");
+}
+
+TEST(TcpSocket, APacketHasAsManyWholeSegmentsAsFit) {
+  for (int most : {1400, 1460, 8960}) {
+    Listener listener = listen_on_loopback();
+    ASSERT_EQ(::setsockopt(listener.fd(), IPPROTO_TCP, TCP_MAXSEG, &most, sizeof most), 0);
+    Stream client = must(Stream::connect(listener.endpoint(), {}, nullptr, ""));
+    Fd server = accept_one(listener);
+    size_t segment = option(server.get(), IPPROTO_TCP, TCP_MAXSEG);
+    size_t packet = packet_bytes(server.get());
+    EXPECT_EQ(packet % segment, 0);
+    EXPECT_LT(packet, 64 * kKiB);
+    EXPECT_GT(packet + segment, 63 * kKiB);
+  }
 }
 
 TEST(TcpSocket, TheTimerIsShortButLongerThanAnIdleWindowMustLast) {

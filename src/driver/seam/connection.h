@@ -42,6 +42,11 @@ class Connection {
   virtual Result<> end_payload() = 0;
   // True when the socket has taken everything.
   virtual Result<bool> flush() = 0;
+  // The same in the middle of a frame. It may keep back a few KiB, which would not fill a packet.
+  virtual Result<> flush_packets() {
+    PF_TRY(flush());
+    return {};
+  }
 
   // Sleeps until there is input or room for more output, `event` is notified or it is `until`. It
   // fails if nothing at all has been read for `patience`, or for two round trips if that is longer.
