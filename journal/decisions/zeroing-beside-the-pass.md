@@ -33,8 +33,19 @@ There a star marks a void run.
 A shared mapping without `MAP_NORESERVE` reserves the file's pages, and the reservation outlasts the mapping. It is for no NUMA node, so the free pages of the VM's nodes are counted too.
 If either falls short, that is no refusal, since a host may make huge pages on demand. All pages are then allocated first, as before, with the same error.
 
-Two things can still fail later: two VMs that arrive at once on one node which has room for only one, and a hugetlb cgroup's limit on faults. The move then fails in precopy, as soon as the zeroing gets there, and the VM runs on.
-The machine that this was built on has one node, so that count was tested only on files that stand for `/sys`.
+At first each VM was counted alone. Two that arrived at once on a node with room for one were then both promised their pages, and failed in precopy. So did one under a hugetlb cgroup's limit, which the kernel applies only at the fault.
+Now a host keeps a line of the VMs that have yet to allocate (`HugeReserve`). What all of them lack must fit each one's nodes, and the limits of the agent's cgroup and its parents: the agent touches the pages first, so it is charged.
+
+A VM that does not fit allocates first, as above, but only once those ahead of it have their pages. Otherwise it would take theirs, and fail a move that had begun.
+
+| not chosen | why |
+| --- | --- |
+| Refusing the second VM by the count alone | The count errs on the safe side. Nodes may be only preferred, sets of them may overlap, and a host may make pages on demand |
+| Counting the pool's `resv_hugepages` against the node | It needs no line, but sends VMs on different nodes down the slow path, and does not protect the first VM |
+| Always allocating first on hosts with several nodes | Nearly all real hosts have several |
+
+A VM that boots on the same node meanwhile can still take the pages. Limits of cgroup v1, and those above a container's own cgroup, are not seen.
+The machine that this was built on has one node, so the counts were tested only on files that stand for `/sys` and `/proc`.
 
 ## What still waits
 A move without precopy, a paused VM's next attempt, and a source of wire version 9 wait for all pages. Their first frame may be for any page.

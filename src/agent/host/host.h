@@ -22,6 +22,7 @@
 #include "base/synchronized.h"
 #include "core/handover/ending.h"
 #include "driver/host.h"
+#include "memory/huge_reserve.h"
 #include "net/tls_context.h"
 #include "os/aging.h"
 #include "os/thread.h"
@@ -106,6 +107,7 @@ struct Host {
   Departures departures{config.local.vmm_socket, config.state_dir, boot_id};
   Acquaintances acquaintances{config.local.vmm_socket};
   SpareMemory spare_memory;
+  HugeReserve huge_reserve;
   // The VMs that have been found room for, and how much of each will stay a hole.
   using ArrivingHoles = std::map<const VmmSession*, uint64_t>;
   Synchronized<ArrivingHoles> arriving_holes;
