@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from .story import NEVER, Entry, Story
+from .story import NEVER, Entry, Story, before
 
 Promise = Callable[[Any], Iterator[str]]
 _WHERE = {"completed": "moved", "failed": "stayed", "cancelled": "stayed", "lost": "lost"}
@@ -77,6 +77,17 @@ OF_AGENTS: list[Promise] = [
 ]
 
 
+def _phase_at_the_cut(story: Story, move: Entry, shown: Entry) -> str:
+    """The VMMs may have got further than the last look at the agent has shown."""
+    cut, arrival = story.cuts[shown.boot], story.arrival(move)
+    if arrival and not before(cut, arrival):
+        return "postcopy"
+    for began in story.of("began", id=move.id, role="source"):
+        if (pause := story.next(began, "paused")) and not before(cut, pause):
+            return "handover"
+    return shown.phase
+
+
 def describe(story: Story) -> Iterator[str]:
     """What the run has covered."""
     boots = story.of("boot")
@@ -95,7 +106,7 @@ def describe(story: Story) -> Iterator[str]:
         for role, boot in move.boots.items():
             last = [entry for entry in move.shown if entry.boot == boot][-1:]
             if boot in story.cuts and last and not last[0].outcome:
-                hits.append(f"of a {role} in {last[0].phase}")
+                hits.append(f"of a {role} in {_phase_at_the_cut(story, move, last[0])}")
             elif boot in story.cuts and last:
                 after = story.next_boot(boot)
                 later = [entry for entry in move.shown if entry.boot == after.boot][:1]
