@@ -156,7 +156,7 @@ void Cell::claim_moves_of_others() {
   for (const auto& [name, host] : hosts_) {
     for (const v1::Migration& m : host.migrations) {
       if (m.role() != v1::ROLE_SOURCE) {
-        if ((m.phase() == v1::PHASE_POSTCOPY || !host.present) &&
+        if ((m.phase() >= v1::PHASE_HANDOVER || !host.present) &&
             !is_called_dead(intent_, m.peer()))
           claim_from_silent(host, m);
         continue;
@@ -354,11 +354,15 @@ bool Cell::has_lost_its_destination(const v1::Migration& departure) const {
 }
 
 bool Cell::has_lost_its_source(const v1::Migration& arrival) const {
-  if (arrival.role() != v1::ROLE_DESTINATION || arrival.phase() != v1::PHASE_POSTCOPY ||
+  if (arrival.role() != v1::ROLE_DESTINATION || arrival.phase() < v1::PHASE_HANDOVER ||
       arrival.waiting_for().empty())
     return false;
   const Host* from = find_host(arrival.peer());
   if (from != nullptr && std::ranges::count(from->ended, digest_of(arrival), &Ended::digest) > 0)
+    return false;
+  // Until the handover the source can run the VM on, and forget that move.
+  if (arrival.phase() == v1::PHASE_HANDOVER && from != nullptr && from->present &&
+      from->find(arrival.vm()) != nullptr)
     return false;
   return is_called_dead(intent_, arrival.peer()) ||
          (from != nullptr && from->is_up_to_date() && !from->may_have_unseen_vms() &&

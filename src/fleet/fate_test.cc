@@ -742,6 +742,39 @@ TEST_F(MoveByHand, ThatItsSourceHasForgottenPausesARolloutOnce) {
   }
 }
 
+TEST_F(MoveByHand, WhoseSourceLosesPowerAndItsDiskInTheHandoverPausesARolloutOnce) {
+  for (int kind = 0; kind < 3; ++kind) {
+    reach(v1::PHASE_PRECOPY);
+    if (kind == 1) hosts_["b"].silent = true;  // It is heard only once the source is back.
+    lose_power("a");
+    migration("b", "db").set_phase(v1::PHASE_HANDOVER);
+    pass();
+    if (kind == 2) lose_power("b"), restart_agent("b");
+    restart_agent("a");
+    pass();
+    hosts_["b"].silent = false;
+    pass(5s);
+    EXPECT_THAT(cell_->show_rollout().rollout().paused_because(), testing::HasSubstr("db from a"))
+        << kind;
+    ASSERT_TRUE(cell_->resume_rollout());
+    EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE) << kind;
+  }
+}
+
+TEST_F(MoveByHand, ThatFailsUnheardInTheHandoverPausesNoRolloutWhileItsVmRunsOn) {
+  reach(v1::PHASE_PRECOPY);
+  hosts_["a"].silent = true;
+  migration("b", "db").set_phase(v1::PHASE_HANDOVER);
+  migration("b", "db").set_waiting_for("the agent on a");
+  pass(5s);
+  // The agent comes back without its record of the move.
+  hosts_["a"].report.clear_migrations();
+  hosts_["a"].report.mutable_vms(0)->set_state(v1::Vm::STATE_RUNNING);
+  restart_agent("a");
+  pass(5s);
+  EXPECT_EQ(end_rollout(), v1::Rollout::STATE_DONE);
+}
+
 TEST_F(MoveByHand, FailsALaterDrainOnceItsDestinationIsBackWithoutIt) {
   reach(v1::PHASE_POSTCOPY);
   lose_power("a"), lose_power("b");
