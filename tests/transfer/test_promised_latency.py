@@ -35,20 +35,10 @@ def test_a_fault_never_finds_more_bulk_ahead_than_the_bound(bench):  # noqa: F81
 
 
 def test_the_simulators_first_seeds_on_a_fast_link_keep_every_promise():
-    """They are no range of seeds.txt, since the soak would then draw the known issue below."""
-    seeds = "--family=fast --seed=1 --seeds=500 --jobs=4".split()
+    """These follow the range in seeds.txt, whose length every round of the soak draws afresh."""
+    seeds = "--family=fast --seed=101 --seeds=400 --jobs=4".split()
     done = subprocess.run([PROGRAMS / "pageferry-sim", *seeds], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout
-
-
-@known_issue("no source sees what the others have queued")
-def test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link():
-    """Seed 3888 is the only one of the first 4,000, and a change of the core's timing moves it."""
-    until_one_fails = "--family=fast --seed=3888 --seeds=4000 --failures=1 --jobs=4".split()
-    done = subprocess.run([PROGRAMS / "pageferry-sim", *until_one_fails], capture_output=True)
-    assert done.returncode == 0 or b'breaks "bulk ahead"' in done.stdout + done.stderr
-    with the_known_issue():
-        assert done.returncode == 0
 
 
 @known_issue("many vCPUs that fault together wait for cores, locks and copies")

@@ -1,6 +1,6 @@
 # Several sources on a link that has slowed down put too much bulk ahead of a fault
 
-**Partly fixed.** About one seed in 4,000 still fails, where 11 of 320 did. But for the last section, the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
+**Fixed.** [The last section](#the-second-cause-is-cured) has the final cure. Up to "On today's code", the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
 
 To prove the bound on bulk at 50 and 100 Gbit, we wrote a family of seeds, `fast`. A third of its runs have a source for each VM, and in a third the link drops to 25 Gbit.
 No older family has both. Of its first 100 seeds, 14, 23, 55 and 65 had 593 to 1,305 KiB ahead of a fault, over 50 ms after the drop. All four have both.
@@ -22,7 +22,7 @@ bulk came back after 167 µs of a page's 670, queued behind the page, and met th
 
 `Flow` now does the last. It does so only where the link is over a fifth slower than nominal, which in this table held only for C. The family was not played again with that threshold.
 
-**The second cause is open.** In seed 470 the link drops before three of four sources have connected. They measure their round trips through the queue, and go on too fast.
+**The second cause.** In seed 470 the link drops before three of four sources have connected. They measure their round trips through the queue, and go on too fast.
 The fourth then takes them for tenants, and sends its set share of 100 Gbit into 25. A fault meets 12 MiB, and met 14 before the cure.
 No source can tell its fellows' queue from a tenant's. The destination sees what all of them deliver together, and could tell them the rate.
 
@@ -47,4 +47,30 @@ Changes of timing also brought out seeds that left the link a fifth idle, for tw
 | The rate climbed back by 32 KiB a round, however fast the link | Steps grow with the rate, as the bound does | Of 125 seeds with a drop, the least busy had 88.8% for 80.5 |
 | A source that had taken its fellows for tenants kept to half of the link after they had left | It looks again once its grant is whole | Seeds 3595 and 3789: 94 and 97% for 81 and 79 |
 
-`test_nor_does_a_fault_in_the_simulator_beside_several_sources_on_a_fast_link` is expected to fail.
+## The second cause is cured
+We logged each round of every source in seed 3888. Two things went wrong together.
+- **Cuts were timid.** A source judged the link by its fastest six frames, divided by its share. Sources overtake each other, so that gave 40 to 200 Gbit for a link of 25, and often no cut at all. The queue stood for 30 ms and more.
+- **So a source took the others for tenants.** After six late rounds, the last two of lone frames, it went back to the nominal rate and stopped waiting for the queue. That is the 14 MiB.
+
+Failures are too rare to steer by. So we forced every seed to have several sources and a drop, as one in 18 has, and measured when a fault last met more than the bound.
+That is counted from the drop or the last source's joining, and must be under 50 ms. Each row has seeds 1 to 400.
+
+| on a shared link | p50, ms | p90 | the three longest | least busy 50 ms, % |
+| --- | --- | --- | --- | --- |
+| As it was. Two seeds gave no figure | 21.5 | 33.7 | 48, 48, 48 | 87.1 |
+| P: six more late rounds before a queue is put down to tenants | 21.5 | 33.8 | 48, 48, 66 | 87.1 |
+| P, and H: behind a queue of over 0.3 ms, a cut may halve the rate at once | 17.1 | 27.9 | 53, 54, 84 | 85.2 |
+| P, and W: behind such a queue, what was carried is taken over the whole round | 17.7 | 28.3 | 39, 40, 49 | 82.1 |
+| H and W. Four seeds gave no figure | 10.5 | 20.7 | 30, 32, 89 | 85.9 |
+| **P, H and W** | 10.5 | 21.1 | 30, 32, 34 | 85.9 |
+| The same, with cuts to three tenths | 9.6 | 19.5 | 31, 32, 37 | 87.2 |
+| With no limit on a cut | 7.7 | 18.9 | 29, 33, 37 | 84.8 |
+| Three tenths, behind a queue of 0.1 ms | 7.8 | 16.7 | 27, 30, 31 | 78.6 |
+
+Deeper cuts gain nothing in the tail, and would cost more where lateness is only a host's. A source that has the link to itself behaves as before.
+
+**The price.** Beside real tenants, each of several sources sends lone frames for six more rounds before it takes its set share: about 50 ms behind a queue of 1 ms, once.
+
+**Not built.** The destination could tell its sources what they deliver together. That needs a field in every acknowledgement, in two forms while version 9 is spoken, and a source that joins would still not know that the link is full.
+
+**Tests.** `FlowTest.GivesOtherSourcesTimeToFindTheRateBeforeItTakesThemForTenants` and `HalvesItsRateAtOnceBehindALongQueueOnASharedLink`. Both seeds are kept, and the family is in the soak.
