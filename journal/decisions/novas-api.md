@@ -32,7 +32,7 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 | we assume | where | |
 | --- | --- | --- |
 | `GET /servers/detail?all_tenants=1&host=H` lists all projects' instances there. Without the right, Nova drops the filter and the fields `OS-EXT-SRV-ATTR:*` silently, so an instance without them is an error | Ref `servers.inc` | Seen with the right, recalled without |
-| A filtered list of instances or migrations [leaves out a cell that fails](../bugs/fleet/failing-cell-passed-for-an-empty-host.md), and still answers 200 | `compute/multi_cell_list.py` | Read and seen |
+| A filtered list of instances or migrations [leaves out a cell that fails](../bugs/fleet/failing-cell-passed-for-an-empty-host.md), and still answers 200 | `compute/multi_cell_list.py` | Read. With the cell's grant revoked, Zed gave 500 for both lists, and `UNKNOWN` for the service |
 | A page is full exactly if it has `servers_links`. The next has `marker=` the last id | `api/openstack/common.py`, `_get_collection_links` | Read and seen |
 | `OS-EXT-SRV-ATTR:instance_name` is libvirt's name, and `:host` is the service's host | Ref `servers.inc` | Seen |
 | `OS-EXT-STS:power_state` is 1 for running and 3 for paused | Ref `parameters.yaml` | 1 is seen, 3 recalled |

@@ -126,3 +126,16 @@ So each host rebooted once and empty, within the limits, and every VM ran once, 
 not at fault in the first: the CLI had [ignored `--fleet`](audit.md#the-audit-of-the-fleet). The clocks agree only
 within tens of milliseconds, so two owners for less than 0.1 s would not show in the record. On one machine the guests
 themselves check that, exactly.
+
+## Why the writes quadrupled
+The benchmark later made [88,415 writes](where-the-time-goes.md) to etcd for 8,000 hosts, against 21,709 above. A planner was patched to log which fields of the intent each write changed.
+It rolled through 200 hosts and 4,288 moves, with seed 315810024, on a machine with a load of 200 to 450.
+
+| writes that changed | count | for each host |
+| --- | --- | --- |
+| no claim | 517 | 2.6, as before |
+| a claim, which was added, given the ids of its move and VMMs, or dropped | 2,565 | 12.8 |
+| of those, only a claim's ids | 435 | 2.2 |
+
+So the cause is 136d7717, which stores a claim before each move, and which b1b81e6d already has. A move changes its claim about three times, and the planner folds whatever has piled up into one write, of 23 KB at the median.
+At life's speed little piles up. The whole fleet's 160,000 moves in 16 hours would then make about 8 writes a second, by arithmetic. Claims are how a lost VM is noticed, so nothing was changed.

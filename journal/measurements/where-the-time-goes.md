@@ -60,4 +60,4 @@ patched memory that is spare. Its planners and etcd were killed three times, whi
 
 **Found at this size.** The fleet's benchmark first failed after five minutes, with etcd at its quota of 2 GiB. It compacted once an hour of real time,
 which is 250 hours of the fleet's. With that scaled to 15 s the database peaked at 1,058 MiB, over 88,415 writes. [An earlier run](fleet-evidence.md#the-benchmark) had 21,709,
-and which change quadrupled them was not traced.
+and [the claims that are stored for each move](fleet-evidence.md#why-the-writes-quadrupled) make the difference.

@@ -3,15 +3,17 @@
 import argparse
 import contextlib
 import itertools
+import subprocess
 import sys
 from pathlib import Path
 
 from install import packages
-from rig import run_tool
+from rig import PROGRAMS, RigError, run_tool
 from suites import RELEASES
 
-from . import chaos, demo, neutron, record
+from . import chaos, demo, neutron, record, root
 from .cloud import Cloud, cloud
+from .faults import Fault
 
 
 def _parse() -> argparse.Namespace:
@@ -23,6 +25,8 @@ def _parse() -> argparse.Namespace:
     of_chaos = tools.add_parser("chaos", prog="./dev chaos nova", description=chaos.__doc__)
     of_chaos.add_argument("--moves", type=int, default=100)
     of_chaos.add_argument("--seed", type=int, default=1)
+    of_chaos.add_argument("--clouds", type=int, default=1, help="that share the moves out")
+    of_chaos.add_argument("--part", type=int, help=argparse.SUPPRESS)
     of_chaos.add_argument("--only", default="", help="a pattern for the faults to draw")
     of_chaos.add_argument("--native", action="store_true", help="use QEMU's own mover instead")
     of_chaos.add_argument("--slow-neutron", action="store_true", help=neutron.__doc__)
@@ -32,7 +36,10 @@ def _parse() -> argparse.Namespace:
             "--packages", type=Path, metavar="FOLDER", help="use these, and build none"
         )
         tool.add_argument("--keep-logs", metavar="FOLDER")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.tool == "chaos" and not 1 <= options.clouds <= options.moves:
+        of_chaos.error("there must be a cloud, and a move for each")
+    return options
 
 
 def _choose_mover(site: Cloud, debs: Path, native: bool) -> None:
@@ -42,6 +49,33 @@ def _choose_mover(site: Cloud, debs: Path, native: bool) -> None:
         with contextlib.redirect_stdout(None):
             site.adopt(debs)
     site.await_hosts()
+
+
+def _shake(options: argparse.Namespace, tries: list[tuple[Fault, str]], debs: Path) -> None:
+    """Makes this process's part of the moves."""
+    part = options.part or 0
+    first, end = (len(tries) * it // options.clouds for it in (part, part + 1))
+    logs = options.keep_logs and f"{options.keep_logs}/cloud-{part}"
+    with cloud(RELEASES[options.debian], logs) as site:
+        if not options.slow_neutron:
+            site.mend_neutron()
+        _choose_mover(site, debs, options.native)
+        if options.slow_neutron:
+            return neutron.count(site, neutron.idle_guests(site), end - first)
+        chaos.shuttle(site, dict(enumerate(tries[first:end], first + 1)), options.native)
+
+
+def _shake_side_by_side(options: argparse.Namespace, debs: Path | None) -> None:
+    root.prepare(PROGRAMS.parent, RELEASES[options.debian])
+    command = [sys.executable, "-m", "nova", *sys.argv[1:], *[f"--packages={debs}"] * bool(debs)]
+    parts = [subprocess.Popen([*command, f"--part={it}"]) for it in range(options.clouds)]
+    try:
+        if any([part.wait() for part in parts]):
+            raise RigError("not all clouds have passed")
+    finally:
+        for part in parts:
+            part.terminate()
+            part.wait()
 
 
 def main() -> None:
@@ -56,17 +90,18 @@ def main() -> None:
         packages.build(
             release, debs := packages.ROOT / "build/package" / release.suite, options.jobs
         )
-    with cloud(release, options.keep_logs) as site:
-        if options.tool == "demo" and options.record:
-            return record.run(site, neutron.idle_guests(site)[0])
-        if options.tool == "demo" or not options.slow_neutron:
-            site.control.run("bash /srv/lab/openstack.sh mend-neutron")
-        if options.tool == "demo":
+    if options.tool == "demo":
+        with cloud(release, options.keep_logs) as site:
+            if options.record:
+                return record.run(site, neutron.idle_guests(site)[0])
+            site.mend_neutron()
             return demo.run(site, debs)
-        _choose_mover(site, debs, options.native)
-        if options.slow_neutron:
-            return neutron.count(site, neutron.idle_guests(site), options.moves)
-        chaos.shuttle(site, tries, options.native)
+    if options.clouds > 1 and options.part is None:
+        _shake_side_by_side(options, debs)
+    else:
+        _shake(options, tries, debs)
+    if options.part is None and not options.slow_neutron:
+        print(f"\nOK: in {len(tries)} moves none ran twice, was lost or read a wrong byte.")
 
 
 if __name__ == "__main__":

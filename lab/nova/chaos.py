@@ -8,6 +8,7 @@ import re
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from libvirt.domain import LoadedDomain
 from qemu.client import Client
@@ -21,6 +22,10 @@ MOMENTS = ("start", "precopy", "switchover")
 # If libvirt has been done for this long and Nova is not, it waits for an operator.
 _STUCK_S = 75
 _DISOWNED_S = 3
+
+
+def _is_active_on(server: Any, host: Host) -> bool:
+    return (server["status"], server[HOST], server[TASK]) == ("ACTIVE", host.name, None)
 
 
 class Watch:
@@ -106,8 +111,8 @@ class Chaos:
         if fault.is_harmless and owner is move.source:
             raise RigError("the move has failed, though nothing stood in its way")
         self.tally[verdict] += 1
-        server = self._site.server(self._guest)
-        if (server["status"], server[HOST], server[TASK]) != ("ACTIVE", owner.name, None):
+        server, record = self._site.server(self._guest), self._site.moves_of(self._guest)[-1]
+        if is_wrong := not _is_active_on(server, owner):
             side = "source" if server[HOST] == move.source.name else "destination"
             verdict += f", but Nova had it in {server['status']} at the {side}"
             if not fault.confuses_nova:
@@ -115,7 +120,9 @@ class Chaos:
             self.tally["times Nova lost track"] += 1
             if server[HOST] != owner.name and not self._native:
                 self._check_no_second_copy(self._site.hosts[server[HOST]])
-        if fault.confuses_nova and self._site.moves_of(self._guest)[-1]["status"] != "completed":
+        # Nova leaves nothing behind if it has not even chosen a destination.
+        is_unfinished = record["status"] != "completed" and record["dest_compute"]
+        if is_wrong or (fault.confuses_nova and is_unfinished):
             self._mend(owner, move.destination if owner is move.source else move.source)
         self._check_record(owner)
         self._check_guest(fault.reboots)
@@ -132,7 +139,7 @@ class Chaos:
 
     def _check_record(self, owner: Host) -> None:
         server = self._site.server(self._guest)
-        if (server["status"], server[HOST], server[TASK]) != ("ACTIVE", owner.name, None):
+        if not _is_active_on(server, owner):
             raise RigError(f"Nova's record has ended up {server['status']} on {server[HOST]}")
 
     def _check_no_second_copy(self, host: Host) -> None:
@@ -179,19 +186,19 @@ def draw(seed: int, only: str, native: bool) -> Iterator[tuple[Fault, str]]:
         yield from generator.sample(pairs, len(pairs))
 
 
-def shuttle(site: Cloud, tries: list[tuple[Fault, str]], native: bool) -> None:
+def shuttle(site: Cloud, tries: dict[int, tuple[Fault, str]], native: bool) -> None:
+    """`tries` go by their numbers."""
     chaos = Chaos(site, native)
-    for number, (fault, moment) in enumerate(tries, 1):
-        print(f"{number:3}  {fault.name} at {moment}: ", end="", flush=True)
-        began = time.monotonic()
+    for number, (fault, moment) in tries.items():
+        name, began = f"{number:3}  {fault.name} at {moment}", time.monotonic()
         try:
-            print(f"{chaos.attempt(fault, moment)} ({time.monotonic() - began:.0f} s)", flush=True)
+            print(f"{name}: {chaos.attempt(fault, moment)} ({time.monotonic() - began:.0f} s)")
         except (RigError, OSError) as error:
-            print(f"FAILED: {error}", flush=True)
+            print(f"{name}: FAILED: {error}")
             chaos.tally["FAILED"] += 1
             chaos.start_afresh()
     chaos.finish()
-    print("", *(f"{count:9,}  {what}" for what, count in chaos.tally.most_common()), sep="\n")
+    lines = [f"{count:9,}  {what}" for what, count in chaos.tally.most_common()]
+    print("\n".join(["", f"Moves {min(tries)} to {max(tries)}:", *lines]))
     if chaos.tally["FAILED"]:
         raise RigError(f"{chaos.tally['FAILED']} of the moves have failed their checks")
-    print("OK: it never ran twice, was never lost, and read no wrong byte.")

@@ -91,6 +91,9 @@ class Cloud(Site):
         self.set_up("compute")
         self.control.run("bash /srv/lab/openstack.sh populate")
 
+    def mend_neutron(self) -> None:
+        self.control.run("bash /srv/lab/openstack.sh mend-neutron")
+
     def adopt(self, packages: Path) -> None:
         """Follows the guide until Nova's moves run on pageferry."""
         self._start_cell(packages)

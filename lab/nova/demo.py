@@ -63,6 +63,7 @@ class Demo:
         wait_until(is_over, f"the move of {guest.name}", SLOW_S, every=0.5)
         if site.moves_of(guest)[-1]["status"] != "completed":
             raise RigError(f"QEMU has not moved {guest.name}. {site.fault_of(guest)}")
+        wait_until(guest.is_up, f"{guest.name} to answer after QEMU's own move", every=0.5)
 
     def roll_out(self) -> None:
         site, stop, together = self.site, threading.Event(), []

@@ -23,7 +23,7 @@ def slow_neutron(site: Cloud) -> Iterator[None]:
     try:
         yield
     finally:
-        site.control.run("systemctl stop starve; systemctl kill -s CONT neutron")
+        site.control.run("systemctl stop starve; systemctl kill -s CONT neutron-api")
 
 
 def _shuttle(site: Cloud, guest: Guest, moves: int) -> list[str]:
@@ -54,7 +54,7 @@ def count(site: Cloud, guests: list[Guest], moves: int) -> None:
     with slow_neutron(site), ThreadPoolExecutor() as threads:
         each = threads.map(lambda guest: _shuttle(site, guest, moves // len(guests)), guests)
         tally = collections.Counter(ending for endings in each for ending in endings)
-    log = site.control.run(f"journalctl -u neutron --since {since}")
+    log = site.control.run(f"journalctl -u neutron-api --since {since}")
     for status in re.findall(r'PUT \S+/activate HTTP/1.1" +status: (\d+)', log):
         tally[f"calls to activate a port that got {status}"] += 1
     print("", *(f"{number:5}  {what}" for what, number in tally.most_common()), sep="\n")

@@ -115,8 +115,8 @@ control)
   start_mariadb
   together start_ceph start_rabbit start_keystone fill_{placement,glance,neutron,nova}
   unit placement placement-api --port 8778
-  unit glance glance-api
-  unit neutron neutron-server --config-file /etc/neutron/neutron.conf
+  unit glance-api glance-api
+  unit neutron-api neutron-server --config-file /etc/neutron/neutron.conf
   await_port 8778
   for part in api conductor scheduler; do unit nova-$part nova-$part --config-file /etc/nova/nova.conf; done
   for port in 8774 9292 9696; do await_port $port; done
@@ -146,7 +146,7 @@ mend-neutron) # Debian 12's fails the second of two calls that activate one port
   ! grep -q 'concurrent activate' $plugin || exit 0
   sed -i -e '0,/^from oslo_config/s//from oslo_concurrency import lockutils\n&/' \
     -e 's/^    def activate(/    @lockutils.synchronized("activate")\n&/' $plugin
-  systemctl restart neutron
+  systemctl restart neutron-api
   await_port 9696
   ;;
 native) # QEMU 7.2's own postcopy needs root, or a sysctl that is the whole machine's.

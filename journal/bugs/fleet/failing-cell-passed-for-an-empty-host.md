@@ -1,6 +1,6 @@
 # A failing cell of Nova's passed for an empty host
 
-**Fixed.** Found by reading. Nova answers a filtered list of instances or migrations with 200, and leaves out each cell whose database fails.
+**Fixed.** Found by reading. Nova answers a filtered list of instances or migrations with 200, and leaves out each cell whose database fails. (So its source says. For the one failure that we tried, a revoked grant, Zed trips over the error and answers 500.)
 The planner looked the host's service up first, which fails for such a cell. But if the database failed after that, the empty lists counted as "Nova has nothing left there", and a reboot rested on the agent's proof alone.
 
 The first idea was to look the service up again after the lists. That would miss a single query that fails, as when a database fails over.
