@@ -92,7 +92,7 @@ class RbdMarkTest : public testing::Test {
     return booted;
   }
 
-  // A lock is let go of in the background, before the next call.
+  // A lock is let go of, and a reservation made, in the background before the next call.
   static void settle(const Vmm& vmm) { vmm->probe(); }
 
   void cut_off(uint64_t client) {
@@ -193,6 +193,7 @@ TEST_F(RbdMarkTest, ABlackoutTakesOneReadAndFourWrites) {
   Vmm source = boot();
   Vmm destination = vmm();
   ASSERT_EQ(refusal(source->begin_pause()), "");
+  settle(source);  // The reservation is written before the VM stops.
   const Image before = image_.load();
   source->handle_stop();
   ASSERT_EQ(refusal(source->handle_saved(bytes("state"))), "");
