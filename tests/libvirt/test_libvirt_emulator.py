@@ -35,17 +35,21 @@ def with_secrets(cloud, **options):
     return domain
 
 
-def stays_unseen(domain, source, destination, wiretap, *flags):
+def stays_unseen(domain, source, destination, wiretap, *flags, meanwhile=lambda move: None):
     """Returns what virsh says."""
     source.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
     move = Move(domain, source, destination, *flags)
+    meanwhile(move)
     move.process.wait()
     assert not wiretap.take_secrets()
     assert "allow-cleartext-fallback" in move.fail()
     return move.said()
 
 
-def test_a_capability_that_libvirt_adds_does_not_send_memory_in_the_clear(cloud, hosts, wiretap):
+@pytest.mark.parametrize("has_key", [True, False])
+def test_a_capability_that_libvirt_adds_does_not_send_memory_in_the_clear(
+    cloud, hosts, wiretap, has_key
+):
     """A backup's checkpoint has libvirt turn `dirty-bitmaps` on."""
     alpha, beta = hosts
     domain = with_secrets(cloud)
@@ -57,8 +61,18 @@ def test_a_capability_that_libvirt_adds_does_not_send_memory_in_the_clear(cloud,
         shutil.chown(disk, domain.disk.stat().st_uid)
         return "--copy-storage-all", "--xml", domain.changed_xml({domain.disk: disk})
 
+    def withhold_the_streams_key(move):
+        wait_until(lambda: "blockdev-mirror" in move.dialogue(alpha), "the disk to have its key")
+        alpha.block_port(beta.agent.endpoint.bulk_port)
+        alpha.limit(10_000)
+
+    if not has_key:
+        alpha.limit(1)  # The copy of the disk would take a minute.
+        said = stays_unseen(domain, *hosts, wiretap, *flags(), meanwhile=withhold_the_streams_key)
+        assert "dirty-bitmaps" in said
+        alpha.allow_cleartext_fallback()
     assert "dirty-bitmaps" in moved(domain, alpha, beta, *flags()).why_native()
-    assert not wiretap.take_secrets()
+    assert bool(wiretap.take_secrets()) != has_key
     domain.disk = disk
     domain.audit()
 
