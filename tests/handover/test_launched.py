@@ -187,6 +187,31 @@ def test_nothing_is_launched_beside_a_vmm_that_still_starts(rig, a, why, then):
         assert launcher.host.vms()[vm.name].pid == pid and not os.listdir(launcher.folder)
 
 
+def test_an_agent_that_dies_before_it_has_recorded_a_launch_leaves_one_vmm(rig, a):
+    vm, link = rig.vm(SMALL), rig.directory / "launched"
+    with SlowLauncher(rig, vm) as launcher:
+        b = launcher.host
+        b.kill()
+        b.agent_wrapper = preloading(rig, "kill_after_launch.c", LAUNCHED=link)
+        b.start()
+        vm.boot(a)
+        id = a.migrate(vm.name, b).id
+        wait_until(link.is_symlink, "the launch")
+        first = int(os.readlink(link))
+        launcher.pids[first] = procfs.identity(first)
+        b.kill()
+        b.agent_wrapper = []
+        b.start()
+        second = launcher.await_launch()
+        wait_until(
+            lambda: not launcher.lives(first) or (launcher.folder / str(first)).exists(),
+            "the first process to exit or run the command",
+        )
+        assert os.listdir(launcher.folder) == [str(second)]
+        launcher.let(second)
+        assert a.wait(id).outcome == "completed"
+
+
 @pytest.mark.heavy
 def test_a_launch_that_hangs_takes_nothing_from_the_time_of_the_next(rig, a):
     rig.config |= {"launcher.timeout": "20s"}

@@ -1,5 +1,6 @@
 #include "agent/host/vmms/launcher.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <systemd/sd-login.h>
 #include <unistd.h>
@@ -23,6 +24,10 @@ namespace fs = std::filesystem;
 // Enough for a script that runs the VMM under a few wrappers that fork, such as sudo.
 constexpr int kMostGenerations = 16;
 constexpr std::string_view kPending = ".pending";
+
+// Runs its arguments in the same process once it has read a line, and exits if the pipe closes
+// first. So no command runs for an agent that has died before it could record the process.
+constexpr const char* kGate = R"(read -r pageferry_gate && exec "$@" </dev/null)";
 
 std::string pending_name(AttemptId attempt) { return fmt::format("{}{}", attempt.value, kPending); }
 
@@ -55,6 +60,13 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
   for (auto [bytes, page_bytes] : regions) {
     shapes += fmt::format("{}{}:{}", shapes.empty() ? "" : ",", bytes, page_bytes);
   }
+  if (Result<> found = check_program(command_); !found)
+    return fail("{}; check the destination's launcher.command", found.error().message);
+  std::vector<std::string> words{"/bin/sh", "-c", kGate, "sh"};
+  words.insert(words.end(), command_.begin(), command_.end());
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) != 0) return fail_errno("making a pipe for the launcher");
+  const Fd gate(ends[0]), opener(ends[1]);
   auto file = std::make_shared<fs::path>();
   // Without the record, a VMM that has no other right to its name is refused, and the VM stays.
   auto on_start = [&](pid_t process) {
@@ -76,14 +88,14 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
   };
   std::scoped_lock lock(starting_);
   forget_the_dead();
-  Result<> started = start_command(
-      {.words = command_,
+  PF_TRY(start_command(
+      {.words = std::move(words),
        .variables = {fmt::format("PAGEFERRY_VM={}", vm), fmt::format("PAGEFERRY_SOURCE={}", source),
                      "PAGEFERRY_VMM_SOCKET=" + vmm_socket_.native(), "PAGEFERRY_REGIONS=" + shapes},
+       .input = &gate,
        .on_start = on_start},
-      std::move(on_exit));
-  if (!started)
-    return fail("{}; check the destination's launcher.command", started.error().message);
+      std::move(on_exit)));
+  if (::write(opener.get(), "\n", 1) != 1) return fail_errno("letting the launcher start");
   return child;
 }
 

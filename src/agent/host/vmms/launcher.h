@@ -45,7 +45,7 @@ class Launcher {
 
   // Starts the command as start_command() does. PAGEFERRY_VM, PAGEFERRY_SOURCE,
   // PAGEFERRY_VMM_SOCKET and PAGEFERRY_REGIONS ("bytes:page_bytes,...") are added to its
-  // environment.
+  // environment. The command runs only once its process has been recorded.
   Result<Child> launch(std::string_view vm, std::string_view source,
                        std::span<const RegionShape> regions);
 

@@ -54,6 +54,15 @@ TEST(Launcher, DescribesTheVm) {
       HasSubstr("status 40"));
 }
 
+TEST(Launcher, PassesEachWordOnAsItIs) {
+  const std::string word = "a  b; $HOME '*' \"\n";
+  ScratchDir dir;
+  Child child =
+      launch_words({"sh", "-c", R"(printf '%s|' "$@" >$0)", dir / "out", word, ""}).value();
+  while (!child.has_succeeded() && !child.failure()) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(dir.read("out"), word + "||");
+}
+
 TEST(Launcher, PassesNothingElseOn) {
   ScratchDir dir;
   Fd leaked(::fcntl(STDERR_FILENO, F_DUPFD, 77));
@@ -75,6 +84,7 @@ TEST(Launcher, PassesNothingElseOn) {
         stat=($(</proc/$$/stat))
         (( stat[5] == $$ )) || exit 3
         (( stat[40] == 0 )) || exit 4
+        [[ /proc/$$/fd/0 -ef /dev/null ]] || exit 6
         kill -PIPE $$; exit 5)",
                                        leaked.get(), CPU_COUNT(&cpus))),
                 HasSubstr("signal 13"));
