@@ -1,6 +1,7 @@
 # Both libpageferry and the adapter for QEMU have a copy of it.
 pageferry_library(fence
-  SOURCES bounded_store.cc common_lock.cc directory.cc fence.cc image_time.cc left_image.cc mark.cc mark_file.cc mark_store.cc own_entry.cc own_locks.cc place_steps.cc
+  SOURCES bounded_store.cc common_lock.cc digest.cc directory.cc fence.cc fence_boots.cc fence_moves.cc fence_places.cc fence_renewal.cc
+          image_time.cc left_image.cc mark.cc mark_file.cc mark_store.cc own_entry.cc own_locks.cc place_steps.cc
           rbd_mark.cc turn_token.cc
   LINKS pf_os)
 

@@ -25,6 +25,29 @@ namespace pageferry::fence {
 // image file however slow it is, and for any other as BoundedStore does. They pass over a place
 // that can keep no mark, but fail at one whose mark cannot be read, or would go on calling another
 // copy fresh.
+//
+// A Fence is in one of three states, and begins as stopped.
+//
+// | state   | the guest          | the locks                                                    |
+// | ------- | ------------------ | ------------------------------------------------------------ |
+// | stopped | does not run       | None. A source, or a copy with fragile disks, reserves them  |
+// | taken   | may be started     | All, so no other copy can start                              |
+// | running | runs               | Those that the VMM's own locks do not stand in for           |
+//
+// | from    | to      | by                                                                     |
+// | ------- | ------- | ---------------------------------------------------------------------- |
+// | stopped | taken   | take(), take_to_boot(), take_to_open(), take_to_restore()              |
+// | stopped | running | start(). If it takes the locks but cannot mark the run, it stays taken |
+// | taken   | running | start(), handle_start(). Both make every other copy stale              |
+// | taken   | taken   | handle_start_ahead(), which marks the run and then ignores let_go()    |
+// | taken   | stopped | let_go(), handle_arrival(), stop_awaiting_start(); reclaim_images() if |
+// |         |         | the copy is stale; take() or handle_start() after give_up()            |
+// | running | taken   | handle_stop() after begin_pause()                                      |
+// | any     | stopped | handle_saved(), and any other handle_stop()                            |
+// | any     | running | handle_boot()                                                          |
+//
+// A move calls begin_pause(), handle_stop(), handle_saved() and handle_ending() at its source, and
+// expect(), take(), handle_start() or handle_resumed(), and let_go() at its destination.
 class Fence {
  public:
   // Who keeps a second VMM from booting on the images while the VM runs.

@@ -1,4 +1,4 @@
-// What a Fence does at one place. fence.cc has the order of these steps.
+// What a Fence does at one place. The files fence*.cc have the order of these steps.
 
 #include <algorithm>
 #include <utility>
