@@ -118,10 +118,18 @@ boot_rule::Presence Host::presence_of(const Guest& guest) const {
   auto runs = [&](const AttachedVmm& vmm) {
     return has_come || vmm.state != AttachedVmm::State::kOther;
   };
+  auto may_still_run = [&](const Vmm& vmm) {
+    if (&vmm.guest() != &guest || vmm.role() != Role::kDestination || !vmm.alive() ||
+        vmm.ending() || !vmm.ledger() || agent_->unattached.contains(&vmm))
+      return false;
+    const Stage stage = vmm.ledger()->open().stage();
+    return stage >= Stage::kHandedOver && !stays_at_source(stage);
+  };
   return {.has_heard_all = has_unheard_vmm() ? fail("a VMM has yet to attach") : Result<>(),
           .was_moving = is_moving,
           .runs = std::ranges::any_of(attached_vmms(guest), runs),
-          .is_moving = is_moving};
+          .is_moving = is_moving,
+          .may_still_run = std::ranges::any_of(vmms_, may_still_run)};
 }
 
 void Host::check_boot_guard() const {
@@ -130,9 +138,6 @@ void Host::check_boot_guard() const {
     if (guest.runner() != &vmm || vmm.role() != Role::kDestination || !vmm.alive() ||
         vmm.ending() == PAGEFERRY_DISCARDED)
       continue;
-    // An operator has given the VM up, and its VMM is about to hear: see the journal's
-    // boot-guard.md.
-    if (vmm.ledger() && vmm.ledger()->open().stage() == Stage::kLost) continue;
     OneHost asked(boot_rule::answer(presence_of(guest)));
     const vmm::Departure left{.address = "here", .refuses = vmm::Departure::Refuses::kUnlessDenied};
     world_.timeline.require(!boot_rule::check_departure({}, left, &asked), "one runner",

@@ -1,13 +1,14 @@
 """A host boots no VM that it has just handed over, though it shares no storage with the other."""
 
 import contextlib
+import signal
 import subprocess
 
 import pytest
 from libvirt import Cloud, VirshError
 from qemu.versions import QEMU
 from rig import RigError, wait_until
-from support import assert_healthy, assert_runs_on, spec
+from support import assert_healthy, assert_runs_on, is_stopped, spec
 from support.boot_guard.boots_after_the_handover import lose_the_ledger
 from support.boots import boot, boot_on_an_operators_word
 from support.counting import Counting
@@ -77,6 +78,22 @@ def test_but_then_only_on_the_destinations_word(rig, a, b, destination):
         assert_runs_on(start(rig, move, a))
         if destination == "does not answer":
             b.resume()
+
+
+@pytest.mark.parametrize("vmm", ["is stopped", "has heard"])
+def test_an_abandoned_vm_boots_only_once_its_vmm_has_discarded_it(rig, a, b, vmm):
+    with Staged(rig, a, b) as move:
+        lose_the_ledger(move.reach("postcopy"), "the keeper dies")
+        move.arriving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(move.arriving.process), "the VMM to stop")
+        wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the order", every=1)
+        assert b.wait(move.id).outcome == "lost"
+        if vmm == "is stopped":
+            assert_is_refused(rig, move, "has yet to discard it")
+        move.arriving.process.signal(signal.SIGCONT)
+        wait_until(lambda: move.vm.name not in b.vms(), "the VMM to exit")
+        start = boot_on_an_operators_word if vmm == "is stopped" else boot
+        assert_runs_on(start(rig, move, a))
 
 
 def test_nor_does_libvirt_start_such_a_domain(rig):

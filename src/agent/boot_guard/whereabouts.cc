@@ -139,6 +139,7 @@ wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const wir
       .was_moving = has_move(roster, vm, ownership::may_hold_copy),
       .runs = runs_here(host, roster, vm) && !runs_a_namesake(host, vm, question.ticket),
       .is_moving = has_move(roster, vm, ownership::may_hold_copy),
+      .may_still_run = host.vms.may_still_run(vm),
       .left = host.departures.find(vm)};
   if (boot_rule::has_no_copy(presence)) note_asker(host, question, peer, *presence.left);
   return question_form::frame_of(boot_rule::answer(presence));

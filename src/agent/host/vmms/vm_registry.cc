@@ -126,7 +126,7 @@ Result<> VmRegistry::check_twin(const std::string& name, State state, pid_t proc
     return state == kRunning ? other == kRunning || other == kArriving || other == kLeaving
                              : state == kWaiting && other == kWaiting;
   };
-  for (auto& [twin, its_state] : entries_) {
+  for (auto& [twin, its_state, may_run] : entries_) {
     if (twin->name() != name || !is_in_the_way(its_state) || !twin->alive()) continue;
     bool has_detached = process != 0 && twin->pid() == process && twin->has_hung_up();
     if (its_state != state || !(has_detached || twin->has_exited()))
@@ -171,7 +171,15 @@ void VmRegistry::set_state(const Vm& vm, State state) {
   auto entry = std::ranges::find(entries_, vm, &Entry::vm);
   if (entry == entries_.end()) return;
   entry->state = state;
-  if (state == kRunning) vm->ask_for_fence();  // A move has just used it.
+  if (state != kRunning) return;
+  entry->may_run = false;
+  vm->ask_for_fence();  // A move has just used it.
+}
+
+void VmRegistry::set_may_run(const Vm& vm, bool may_run) {
+  ScopedLock lock(mutex_);
+  auto entry = std::ranges::find(entries_, vm, &Entry::vm);
+  if (entry != entries_.end()) entry->may_run = may_run;
 }
 
 void VmRegistry::remove(const Vm& vm) {
@@ -302,6 +310,13 @@ bool VmRegistry::runs(std::string_view name, bool or_receives) {
     bool has_it =
         e.state == kRunning || e.state == kLeaving || (or_receives && e.state == kArriving);
     return has_it && e.vm->name() == name && e.vm->alive() && !e.vm->has_exited();
+  });
+}
+
+bool VmRegistry::may_still_run(std::string_view name) {
+  ScopedLock lock(mutex_);
+  return std::ranges::any_of(entries_, [&](const Entry& e) {
+    return e.may_run && e.vm->name() == name && e.vm->alive() && !e.vm->has_exited();
   });
 }
 

@@ -42,6 +42,8 @@ class VmRegistry {
   // The launcher has failed, so a process that starts from now on is not its doing.
   void note_failed_launch(const std::string& name);
   void set_state(const Vm& vm, State state);
+  // From when an arriving VMM may run its VM, until it has confirmed that the VM is discarded.
+  void set_may_run(const Vm& vm, bool may_run);
   void remove(const Vm& vm);
 
   // Each gives the VM to one migration only, which later sets its state again. A waiting VMM is
@@ -68,6 +70,8 @@ class VmRegistry {
   Vm find_same(const VmmSession& vmm) const;
   bool is_arriving(std::string_view name);
   bool runs(std::string_view name, bool or_receives);
+  // Whether such a VMM lives, of a VM that has yet to arrive or has been given up.
+  bool may_still_run(std::string_view name);
   size_t size() const;
   std::vector<v1::Vm> list() const;
   void close_all();
@@ -76,6 +80,7 @@ class VmRegistry {
   struct Entry {
     Vm vm;
     State state;
+    bool may_run = false;
   };
 
   struct Expected {

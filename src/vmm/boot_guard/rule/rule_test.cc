@@ -83,6 +83,7 @@ TEST(BootRuleTest, TheSearchFollowsTheVmToItsLastHost) {
                                                                   {.former_vmm_may_attach = true},
                                                                   {.was_moving = true},
                                                                   {.is_moving = true},
+                                                                  {.may_still_run = true},
                                                                   {.left = fail("why")},
                                                                   with_record(Departure())}) {
     hosts.by_address["c"] = doubtful;

@@ -34,6 +34,7 @@ std::optional<std::string> find_doubt(const Presence& presence) {
   if (presence.former_vmm_may_attach)
     return "a VMM that has had it lives there, and is not attached";
   if (presence.was_moving || presence.is_moving) return "a move of it is open there";
+  if (presence.may_still_run) return "its VMM there has yet to discard it; end that VMM";
   if (!presence.left) return presence.left.error().message;
   return {};
 }

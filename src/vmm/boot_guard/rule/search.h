@@ -42,6 +42,8 @@ struct Presence {
   bool was_moving = false;             // A move was open that may hold a copy.
   bool runs = false;                   // In an attached VMM.
   bool is_moving = false;              // As `was_moving`.
+  // A VMM has been told to run the VM, and has neither exited nor confirmed that it is discarded.
+  bool may_still_run = false;
   Result<std::optional<vmm::Departure>> left;
 };
 
