@@ -10,7 +10,7 @@ A mistake here runs a VM twice, and VMMs and agents of the last release read the
 | --- | --- | --- |
 | The rule | `src/vmm/boot_guard/rule` | Pure. Two checks, of open moves and of a departure, serve the command, the VMM and the agent. Having no agent is having no way to the other hosts |
 | The search, and a host's answer | the same | Pure, on an `Answer` with five kinds |
-| Frames | `src/agent/boot_guard/question_form.cc` | The only file that writes or reads the text of version 9 |
+| Frames | `src/agent/boot_guard/question_form.cc` | A question of version 10 is answered by a `Whereabouts`, which has those kinds and fields for the next host. This is the only file that writes or reads the text of version 9 |
 | Reading | `src/vmm/boot_guard`, `src/agent/boot_guard` | In the order that it had |
 | Links | `src/os/link_store.h` | For all six writers |
 
@@ -20,13 +20,14 @@ The rule is still evaluated as often. Each time has its reason: before QEMU open
 | --- | --- |
 | One function that takes all evidence as a value | The order of the reads is part of the proof, and the search takes seconds between two of them |
 | The rule in `src/core/ownership` | libpageferry would link the whole core |
-| Fields for the asker and the next host in version 10 | An asker cannot know that its peer has version 10, and has to understand an answer of version 9. So the text would stay on both sides, beside a second form. The fields pay when version 9 goes, and then only one file changes |
+| Fields for the asker in version 10 | An asker cannot know that its peer has version 10, so it would have to send the text as well. We first said the same of the answer. But the host that answers knows the asker's version, and between two of today's agents no reason now decides anything |
+| New fields at the end of `Prospect` and `Reject` | A `Reject` has no version to guard them by, and an answer would still be spread over two frames |
 | Guarded boots in the simulator's family `boots` | Its boots pass the guard on purpose, to try what lies behind it. New dice would also have changed every stored seed |
 
 ## What the simulator checks
 Whenever an agent starts, a VMM attaches or a migration stops, each host works out its answer for each VM that runs on it, and the rule has to refuse a boot at the source. It draws no dice. The planted bug `unheard_vmm_is_denied` shows that it notices. Notices and chains of records are left to unit tests and [the model](../../lab/model/README.md#boots).
 
-In about one seed of 9,000 it found a window that has always been there. After `abandon` in postcopy the move has ended, so the destination answers "not here", while its VMM runs the guest until it has heard that it is discarded. That takes longer if the VMM is stopped. A fence refuses a boot meanwhile. Nothing was changed for it, and the check leaves such a VM out.
+In about one seed of 9,000 it found a window that had always been there. A destination [denied a VM just after `abandon`](../bugs/ownership/abandoned-vm-was-denied.md).
 
 ## What differs
 - All drafts are now named `.NAME.new`. Older programs pass over those as they did over their own.

@@ -9,7 +9,7 @@ from support import assert_runs_on
 from support.boots import assert_no_boot, boot
 from support.hostile import fake_destination
 from support.staging import SMALL, Staged, restart
-from support.wire import Hello, Lane, Prospect, Purpose, Reject, hello_for
+from support.wire import Hello, Lane, Prospect, Purpose, Reject, Where, Whereabouts, hello_for
 
 pytestmark = pytest.mark.heavy
 
@@ -26,14 +26,21 @@ def shut_down(vmm):
     vmm.process.wait()
 
 
-def test_a_vm_is_followed_over_forty_hosts(rig, a):
+@pytest.mark.parametrize("version", [9, 10])
+def test_a_vm_is_followed_over_forty_hosts(rig, a, version):
     b, vm = rig.host("b", start=False), rig.vm(SMALL)
     with fake_destination() as (server, there), concurrent.futures.ThreadPoolExecutor() as pool:
         plant_record(a, vm.name, there, "ask")
         booted = pool.submit(vm.boot, a)
         server.settimeout(0.1)
-        way = [f"sent-on {there.address}:{there.urgent_port} #{hop} b" for hop in range(40)]
-        answers = [Reject(True, referral.encode()) for referral in way] + [Prospect()]
+        address = f"{there.address}:{there.urgent_port}".encode()
+        hops = [b"%d" % hop for hop in range(40)]
+        if version == 9:
+            answers = [Reject(True, b"sent-on %s #%s b" % (address, hop)) for hop in hops]
+            answers.append(Prospect())
+        else:
+            answers = [Whereabouts(Where.SENT_ON, b"", hop, b"b", address) for hop in hops]
+            answers.append(Whereabouts(Where.NOT_HERE))
         while answers and not booted.done():
             try:
                 lane = Lane(server.accept()[0], b.config, server=True)
@@ -47,17 +54,21 @@ def test_a_vm_is_followed_over_forty_hosts(rig, a):
 
 
 @pytest.mark.parametrize("refuses, leads_to", [("firm", b"b"), ("ask", b"c")])
-def test_a_claim_of_a_circle_turns_no_firm_record(rig, a, b, refuses, leads_to):
+@pytest.mark.parametrize("version", [9, 10])
+def test_a_claim_of_a_circle_turns_no_firm_record(rig, a, b, refuses, leads_to, version):
     c, vm = rig.host("c", start=False), rig.vm(SMALL)
     plant_record(a, vm.name, b.endpoint, refuses)
 
     def ask(traits):
         question = hello_for(vm, id=1, epoch=2**64 - 1, only_asks=True, purpose=Purpose.DRY_RUN)
         question = question._replace(lane=0, may_begin=False, traits=traits.encode())
-        return Lane.dial(a, c.config, question).expect(Reject).reason
+        lane = Lane.dial(a, c.config, question._replace(version=version))
+        if version == 9:
+            return lane.expect(Reject).reason.split()[-1]
+        return lane.expect(Whereabouts).peer
 
     ask(f"=circle=#{MOVE}\n=asker=1 127.0.0.1")
-    assert ask("").split()[-1] == leads_to
+    assert ask("") == leads_to
 
 
 def test_the_other_hosts_on_a_circle_with_a_firm_record_learn_of_a_boot(rig, a, b):

@@ -27,6 +27,8 @@ Purpose = enum.IntEnum(
     "Purpose", "LANE DRY_RUN DEBRIEF QUERY FAREWELL ENDING_QUERY MOVE_KEY", start=0
 )
 
+Where = enum.IntEnum("Where", "NOT_YET NEVER RUNS NOT_HERE SENT_ON", start=0)
+
 
 class Hello(NamedTuple):
     version: int = VERSION
@@ -184,6 +186,15 @@ class Debrief(NamedTuple):
     part: bytes = b""
 
 
+class Whereabouts(NamedTuple):
+    kind: int
+    why: bytes = b""
+    move: bytes = b""
+    peer: bytes = b""
+    address: bytes = b""
+    is_lead: bool = False
+
+
 class _Items(NamedTuple):
     """A count, and that many items of `size` bytes. An optional field counts with a flag."""
 
@@ -215,6 +226,7 @@ _FIELDS = {
     Filler: (_TEXT,),
     Debrief: ("B", _TEXT),
     CleanRange: (*"QQQ", _Items(16)),
+    Whereabouts: ("B", _TEXT, _TEXT, _TEXT, _TEXT, "B"),
 }
 TYPES = list(_FIELDS)
 CARGO = (Chunk, CleanRange, StatePart, Patches, TagRequest)

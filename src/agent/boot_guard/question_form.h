@@ -3,12 +3,13 @@
 #include <optional>
 #include <string>
 
+#include "agent/dry_run/inquiry.h"
 #include "vmm/boot_guard/rule/search.h"
 #include "wire/frames.h"
 
 // How the question for a VM's whereabouts and its answer lie in frames, as docs/wire.md has it.
-// Version 9 has no fields for the asker or the next host, so those are text. No other file writes
-// or reads that text.
+// The answer is a Whereabouts, but for version 9, which names the next host in a Reject's text. The
+// asker cannot know its peer's version, so it is always text. No other file writes or reads those.
 namespace pageferry::question_form {
 
 struct Asker {
@@ -22,8 +23,9 @@ struct Asker {
 wire::Hello question(MigrationId id, const std::string& vm, Ticket ticket, const Asker& asker);
 std::optional<Asker> asker_in(const wire::Hello& question);
 
-wire::Frame frame_of(const boot_rule::Answer& answer);
-// An error is as agent/dry_run/inquiry.h gives it for a rejection, or for a call that has failed.
-boot_rule::Answer answer_in(const Result<wire::Prospect>& reply);
+// `version` is that of the question.
+wire::Frame frame_of(const boot_rule::Answer& answer, uint16_t version);
+// An error is that of a call which has failed.
+boot_rule::Answer answer_in(const Result<Reply>& reply);
 
 }  // namespace pageferry::question_form

@@ -21,18 +21,45 @@ TEST(QuestionFormTest, AReferralHasTheTextThatVersion9Reads) {
     const boot_rule::Referral next{"00ab", "host b", "10.0.0.2:7420", is_lead};
     const std::string text =
         is_lead ? "may-be-on 10.0.0.2:7420 #00ab host b" : "sent-on 10.0.0.2:7420 #00ab host b";
-    EXPECT_EQ(frame_of({.kind = Answer::Kind::kSentOn, .next = next}),
+    EXPECT_EQ(frame_of({.kind = Answer::Kind::kSentOn, .next = next}, 9),
               wire::Frame(wire::Reject{true, std::string_view(text)}));
-    const Answer read = answer_in(fail(Error::Kind::kRefused, "{}", text));
+    const Answer read = answer_in(wire::Reject{true, std::string_view(text)});
     EXPECT_TRUE(read.kind == Answer::Kind::kSentOn && read.next == next);
   }
 }
 
-TEST(QuestionFormTest, OnlyAProspectSaysNo) {
+TEST(QuestionFormTest, EachAnswerComesBackAsItWasInBothVersions) {
+  using enum Answer::Kind;
+  auto receive = []<typename Frame>(const Frame& frame) -> Result<Reply> {
+    if constexpr (std::is_constructible_v<Reply, Frame>) return frame;
+    return fail("no reply");
+  };
+  for (const Answer& answer :
+       {Answer{kNotYet, "wait"}, Answer{kNever, "lost"}, Answer{kRuns}, Answer{kNotHere},
+        Answer{kSentOn, "", {"0a", "host b", "b:1", true}}}) {
+    for (const uint16_t version : {wire::kOldestVersion, wire::kVersion}) {
+      const wire::Frame frame = frame_of(answer, version);
+      EXPECT_EQ(std::holds_alternative<wire::Whereabouts>(frame), version > 9);
+      const Answer read = answer_in(std::visit(receive, frame));
+      EXPECT_EQ(read.kind, answer.kind);
+      EXPECT_EQ(read.next, answer.next);
+      EXPECT_TRUE(answer.kind == kSentOn || read.why == answer.why) << read.why;
+    }
+  }
+}
+
+TEST(QuestionFormTest, NoTextOfAnErrorOrOfAWhereaboutsNamesAHost) {
+  constexpr std::string_view kText = "sent-on 10.0.0.2:7420 #00ab b";
+  EXPECT_EQ(answer_in(fail(Error::Kind::kRefused, "{}", kText)).kind, Answer::Kind::kNever);
+  EXPECT_EQ(answer_in(wire::Whereabouts{wire::Whereabouts::Kind::kNever, kText}).kind,
+            Answer::Kind::kNever);
+}
+
+TEST(QuestionFormTest, InVersion9OnlyAProspectSaysNo) {
   EXPECT_EQ(answer_in(wire::Prospect{}).kind, Answer::Kind::kNotHere);
   EXPECT_EQ(answer_in(wire::Prospect{.runs_vm = true}).kind, Answer::Kind::kRuns);
   EXPECT_EQ(answer_in(fail("no answer")).kind, Answer::Kind::kNotYet);
-  EXPECT_EQ(answer_in(fail(Error::Kind::kRefused, "sent-on")).kind, Answer::Kind::kNever);
+  EXPECT_EQ(answer_in(wire::Reject{true, std::string_view("sent-on")}).kind, Answer::Kind::kNever);
 }
 
 }  // namespace

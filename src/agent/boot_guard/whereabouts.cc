@@ -78,7 +78,7 @@ class Calls final : public boot_rule::OtherHosts {
   bool is_out_of_time() const override { return now() >= last_deadline_; }
 
  private:
-  Result<wire::Prospect> call(const Referral& to, const std::optional<std::string>& circle) const {
+  Result<Reply> call(const Referral& to, const std::optional<std::string>& circle) const {
     auto [address, port] = PF_TRY(parse_host_port(to.address, 0));
     const Record route{.peer = std::string_view(to.peer),
                        .address = std::string_view(address),
@@ -88,7 +88,7 @@ class Calls final : public boot_rule::OtherHosts {
     const wire::Hello hello =
         question_form::question(draw_random<MigrationId>(), boot_.vm, boot_.ticket, asker);
     auto rest = [&](Instant) { return now() < deadline_ ? Result<>() : fail("no answer"); };
-    return PF_TRY(pageferry::ask(host_, route, Channel::kUrgent, hello, rest)).prospect;
+    return ask_for_reply(host_, route, Channel::kUrgent, hello, rest);
   }
 
   const Host& host_;
@@ -142,7 +142,7 @@ wire::Frame answer(Host& host, Roster& roster, Attendance& attendance, const wir
       .may_still_run = host.vms.may_still_run(vm),
       .left = host.departures.find(vm)};
   if (boot_rule::has_no_copy(presence)) note_asker(host, question, peer, *presence.left);
-  return question_form::frame_of(boot_rule::answer(presence));
+  return question_form::frame_of(boot_rule::answer(presence), question.version);
 }
 
 }  // namespace pageferry::whereabouts

@@ -11,7 +11,19 @@ namespace {
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 50ms;
 
-Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const Rest& rest) {
+std::unexpected<Error> fail_as_out_of_place() {
+  return fail("its agent sent a frame that is out of place");
+}
+
+struct TimedReply {
+  Reply reply;
+  Duration round_trip{};
+};
+
+Result<TimedReply> exchange(const Host& host, const Record& record, Channel channel,
+                            const wire::Hello& hello, const Rest& rest) {
+  Endpoint endpoint = PF_TRY(locate_destination(host, record, channel));
+  Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
   Instant deadline = now() + kPatience;
   auto wait = [&]() -> Result<> {
     if (now() >= deadline) return fail("no answer within {}", format_duration(kPatience));
@@ -30,15 +42,11 @@ Result<Inquiry> exchange(Connection& connection, const wire::Hello& hello, const
     if (answer != nullptr) break;
     PF_TRY(wait());
   }
-  if (const auto* prospect = std::get_if<wire::Prospect>(answer)) {
-    return Inquiry{*prospect, now() - asked};
-  }
-  const auto* reject = std::get_if<wire::Reject>(answer);
-  if (reject != nullptr) {
-    return fail(reject->for_good ? Error::Kind::kRefused : Error::Kind::kPending, "{}",
-                reject->reason.view());
-  }
-  return fail("its agent sent a frame that is out of place");
+  auto time = [&]<typename Frame>(const Frame& frame) -> Result<TimedReply> {
+    if constexpr (std::is_constructible_v<Reply, Frame>) return TimedReply{frame, now() - asked};
+    return fail_as_out_of_place();
+  };
+  return std::visit(time, *answer);
 }
 
 using BytesByPageSize = std::map<uint64_t, uint64_t>;
@@ -83,11 +91,20 @@ Result<> check_room_in_files(Host& host, const VmmSession& vmm, uint64_t hole_by
 
 }  // namespace
 
+Result<Reply> ask_for_reply(const Host& host, const Record& record, Channel channel,
+                            const wire::Hello& hello, const Rest& rest) {
+  return PF_TRY(exchange(host, record, channel, hello, rest)).reply;
+}
+
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
                     const wire::Hello& hello, const Rest& rest) {
-  Endpoint endpoint = PF_TRY(locate_destination(host, record, channel));
-  Connection connection = PF_TRY(dial_destination(host, record, channel, endpoint));
-  return exchange(connection, hello, rest);
+  const auto [reply, round_trip] = PF_TRY(exchange(host, record, channel, hello, rest));
+  if (const auto* prospect = std::get_if<wire::Prospect>(&reply))
+    return Inquiry{*prospect, round_trip};
+  const auto* reject = std::get_if<wire::Reject>(&reply);
+  if (reject == nullptr) return fail_as_out_of_place();
+  return fail(reject->for_good ? Error::Kind::kRefused : Error::Kind::kPending, "{}",
+              reject->reason.view());
 }
 
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,

@@ -19,7 +19,14 @@ struct Inquiry {
 Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, const Rest& rest,
                         const Traits& traits = {});
 
-// One such question. A rejection is an error of the kind kRefused if it is for good, or kPending.
+// A frame that answers a Hello which only asks.
+using Reply = std::variant<wire::Prospect, wire::Reject, wire::Whereabouts>;
+
+// Puts one question. It fails only if no reply comes.
+Result<Reply> ask_for_reply(const Host& host, const Record& record, Channel channel,
+                            const wire::Hello& hello, const Rest& rest);
+// One question that a Prospect answers. A rejection is an error of the kind kRefused if it is for
+// good, or kPending.
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
                     const wire::Hello& hello, const Rest& rest);
 
