@@ -19,7 +19,7 @@ from support.handover.second_attempt import await_the_question, kill
 from support.libvirt.basics import booted, switched_over
 from support.relay import Relay
 from support.staging import SMALL, Staged, restart
-from support.wire import Stage
+from support.wire import Lane, Purpose, Stage, Where, Whereabouts, hello_for
 
 pytestmark = pytest.mark.heavy
 
@@ -89,7 +89,11 @@ def test_an_abandoned_vm_boots_only_once_its_vmm_has_discarded_it(rig, a, b, vmm
         wait_until(lambda: b.cli("abandon", move.id, "--yes").returncode == 0, "the order", every=1)
         assert b.wait(move.id).outcome == "lost"
         if vmm == "is stopped":
-            assert_is_refused(rig, move, "has yet to discard it")
+            question = hello_for(move.vm, id=1, epoch=2**64 - 1, purpose=Purpose.DRY_RUN)
+            question = question._replace(lane=0, may_begin=False, only_asks=True)
+            said = Lane.dial(b, a.config, question).expect(Whereabouts)
+            assert said.kind == Where.NOT_YET and b"has yet to discard it" in said.why
+            assert_is_refused(rig, move, "was sent to b, which has not ruled that out")
         move.arriving.process.signal(signal.SIGCONT)
         wait_until(lambda: move.vm.name not in b.vms(), "the VMM to exit")
         start = boot_on_an_operators_word if vmm == "is stopped" else boot

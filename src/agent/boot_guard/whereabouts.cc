@@ -63,11 +63,13 @@ class Calls final : public boot_rule::OtherHosts {
   // A refusal is for good, so it does not rest on an agent that is just restarting.
   Answer ask(const Referral& to) override {
     deadline_ = std::min(now() + kPatienceForAHost, last_deadline_);
-    for (;; std::this_thread::sleep_for(kBetweenQuestions)) {
-      Answer said = ask_again(to, std::nullopt);
-      if (said.kind != Answer::Kind::kNotYet || host_.is_stopping ||
+    for (std::optional<Answer> said;; std::this_thread::sleep_for(kBetweenQuestions)) {
+      const Result<Reply> reply = call(to, std::nullopt);
+      // A call that the deadline cuts short must not hide the reason that the host has given.
+      if (reply || !said || now() < deadline_) said = question_form::answer_in(reply);
+      if (said->kind != Answer::Kind::kNotYet || host_.is_stopping ||
           now() + 5 * kBetweenQuestions >= deadline_)
-        return said;
+        return *said;
     }
   }
 
