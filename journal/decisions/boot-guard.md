@@ -35,8 +35,16 @@ In about one seed of 9,000 it found a window that had always been there. A desti
 - An error of `readdir()` among the notices refuses a boot. It used to end the list.
 
 ## Under AddressSanitizer
-The unit tests of the fence, the rule and `src/os` pass with ASan and UBSan. The system tests were only begun: 25 of `tests/boot_guard` passed before the run was stopped, and none of `tests/fence` was reached.
-A QEMU takes the instrumented adapter only if ASan's runtime is preloaded ahead of it. To preload that for all of pytest works, except in tests with the last release's agent, which then ends as it starts. The runtime should be given to QEMU alone.
+The unit tests of the fence, the rule and `src/os` pass with ASan and UBSan. So did the 501 system tests of `tests/fence` and `tests/boot_guard`, apart from the known issues and the new test of an abandoned VM, whose cure those programs lacked. Neither sanitizer reported anything. Leaks were not looked for in QEMU.
+
+That took several runs, at loads of 100 to 380. Five tests first failed because a source gave up on its destination after 8 s, before the pause. In one more, `virsh create` did not return within 120 s, which was not traced. All six passed when they were run again.
+
+| what has to be arranged | why |
+| --- | --- |
+| Preload ASan's runtime and libstdc++ only into `pageferry run` and `pageferry-qemu`, with `verify_asan_link_order=0` | QEMU takes the instrumented adapter only then. We first preloaded them into all of pytest: the last release's agent then ends as it starts, and `qemu-img` and `apt-get` can hang |
+| Compile the small VMMs of `tests/shims` with the sanitizers | They link the instrumented libpageferry |
+
+The rig does neither, so CI does not run these tests under a sanitizer.
 
 ## The parser of qcow2
 It runs inside QEMU, on images that tenants bring, and had no fuzzer. [The new one](../../lab/fuzz/qcow2.cc) builds a sound image, compares its digest with that of the same disk raw, and then damages it. We had seen by reading that the caller heard only of clusters with data. So four million entries that name one empty table of 2 MiB would have kept a thread reading 8 TB, with no way to stop it. The fuzzer's check for that failed at its first input. With that cured, 131,000 inputs in seven minutes found nothing under ASan and UBSan.
