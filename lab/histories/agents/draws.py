@@ -140,7 +140,7 @@ SUPERVISED_AIMS = [
     (5, [("time", "shut_down", None)]),
     (0, [("resume", "shut_down", None)]),
 ]
-PEAK_AIMS = [(passes, [("resume", "barrage", None)]) for passes in (0, 0, 1)]
+PEAK_AIMS = [(passes, [("resume", "barrage", None)]) for passes in (0, 0, 0, 1)]
 FAST_AIMS = [("any", [("time", "while_zeroing", None)])] * 2 + [(None, [])]
 # A restarted destination does not know what is mapped, and so opens every sealed run.
 # What was set aside is then still missing.
@@ -178,7 +178,7 @@ def draw_setting(rnd, shape):
         "narrow": rnd.choice([20, 50]),
     }[shape]
     impatient = rnd.random() < (0.5 if shape == "widows" else 0.3) and shape not in ("giant", "far")
-    impatient &= shape != "peak"
+    impatient &= shape not in ("peak", "turns")
     config = {
         "link.rate": f"{int(mbit * rnd.choice([0.95, 0.95, 0.95, 0.5, 3]))}Mbit",
         "log_level": "debug",
@@ -288,7 +288,9 @@ def draw_vm(rnd, setting):
     if shape == "fast":
         spec |= dict(hot_percent=rnd.choice([10, 30, 100]))
     if shape == "peak":
-        spec |= dict(vcpus=300, think_us=rnd.choice([30_000, 120_000]), thin=0, ring_mib=0)
+        # Small pages come so quickly that vCPUs pile up only where they hardly rest.
+        spec |= dict(regions=[rnd.choice([huge(20, 36)] * 3 + [small(10000, 16000)])] + extras)
+        spec |= dict(vcpus=300, think_us=30_000, hot_percent=100, thin=0, ring_mib=0, ticket=0)
     if shape == "opened":
         # A ring that takes most of the link is set aside, and the rest converges.
         spec |= dict(
