@@ -4,6 +4,7 @@
 """
 
 import argparse
+import math
 import os
 import random
 import re
@@ -20,7 +21,7 @@ from rig.process import Process
 from .libvirt.kinds import KINDS
 
 _SHAPES = "peak", "fast", "turns", "supervised"
-# Each run's name, its history, and what else that is told.
+# Each run's name, its history, and what else that is told. Chaos has a judge of its own.
 RUNS = {
     **{f"libvirt-{kind}": f"libvirt --kind {kind}" for kind in KINDS},
     "fleet": "fleet",
@@ -29,19 +30,26 @@ RUNS = {
     "agents-mixed": "agents --jobs 2 --mixed",
     **{f"agents-{shape}": f"agents --jobs 1 --shape {shape}" for shape in _SHAPES},
     **{f"agents-mixed-{shape}": f"agents --jobs 1 --mixed --shape {shape}" for shape in _SHAPES},
+    **{f"chaos-{kind}": f"chaos --jobs 1 --{kind}" for kind in ("peaks", "fast")},
 }
 SELF_TESTS = {name: f"{name} --self-test" for name in ("agents", "fleet", "libvirt", "qemu")}
 VERDICTS = {0: "passed", 1: "FAILED"}
 
 
-def _play(name, words, folder, started):
+def _command(words, minutes, seed):
+    history, *words = *words.split(), "--seed", seed
+    if history == "chaos":
+        return [sys.executable, "-m", "chaos", *words, "--migrations", math.ceil(15 * minutes)]
+    return [sys.executable, "-m", f"histories.{history}", *words, "--minutes", minutes]
+
+
+def _play(name, command, folder, started):
     began, log = time.monotonic(), folder / f"{name}.log"
-    history, *words = *words.split(), "--keep", folder / name
     log.unlink(missing_ok=True)
-    started.append(process := Process([sys.executable, "-m", f"histories.{history}", *words], log))
+    started.append(process := Process([*command, "--keep", folder / name], log))
     code = process.wait(None)
     lines = log.read_text(errors="replace").splitlines()
-    breaches = [line for line in lines if re.search("BREACH|^FAILED", line)][:20]
+    breaches = [line for line in lines if re.search(r"BREACH|^FAILED|^seed \d+ broke", line)][:20]
     # Python exits with 1 too, when the rig itself raises.
     if code == 1 and not breaches:
         code = 2
@@ -66,7 +74,7 @@ def main():
     folder = options.keep or Path(tempfile.mkdtemp(prefix="pageferry-histories-"))
     folder.mkdir(parents=True, exist_ok=True)
     runs = {
-        name: f"{words} --minutes {options.minutes} --seed {options.seed + 1000 * number}"
+        name: _command(words, options.minutes, options.seed + 1000 * number)
         for number, (name, words) in enumerate((SELF_TESTS if options.self_test else RUNS).items())
         if re.search(options.only, name)
     }
