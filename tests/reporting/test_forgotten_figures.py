@@ -8,7 +8,7 @@ from rig import wait_until
 from support import ENDLESS, assert_moved, spec
 from support.handover.basics import fill
 from support.handover.orders import await_rest
-from support.handover.second_attempt import await_the_failure, kill_both
+from support.handover.second_attempt import await_the_failure, await_the_question, kill, kill_both
 from support.relay import nothing
 from support.reporting.explain import explain
 from support.staging import Staged
@@ -64,6 +64,26 @@ def test_a_figure_that_has_gone_with_its_vmm_is_kept_or_called_unknown(rig, a, b
             b.abandon(move.id)
             b.stop(), b.start()
             assert b.status(move.id).progress_is_unknown
+
+
+def test_a_second_attempt_shows_no_less_than_the_first_though_the_disk_is_empty(rig, a, b):
+    with Staged(rig, a, b) as move:
+        move.reach("loaded").relay.hold(nothing)
+        before = b.wait(move.id, lambda now: now.progress == 1 and now.passes)
+        kill(move.leaving, a)
+        kill(move.arriving, b)
+        move.go_on()
+        await_the_question(move)
+        b.kill()
+        shutil.rmtree(b.config["state_dir"])
+        b.start()
+        a.set_max_rate(0.001)  # So the second attempt cannot catch up.
+        (second := move.vm.expect(b)).hold("load")
+        a.retry(move.id)
+        second.wait("held")
+        after = b.status(move.id)
+        assert (after.progress, after.progress_is_unknown) == (1, False)
+        assert after.passes >= before.passes
 
 
 def test_a_source_that_has_died_in_the_pause_gives_no_short_blackout(rig, a):

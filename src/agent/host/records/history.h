@@ -42,6 +42,7 @@ class History {
 
   // For figures that are about to be shown without being saved. A later agent's record has no less.
   void note_shown(const v1::Migration& migration) { shown_.note(migration); }
+  void raise_to_shown(v1::Migration& migration) { shown_.raise(migration); }
   void show_noted_ending(v1::Migration& open) { shown_.show_ending(open); }
   bool show_other_attempt(v1::Migration& past) { return shown_.show_other_attempt(past); }
   void note_boot_for_lost_records(const std::string& vm) { shown_.note_boot(vm); }

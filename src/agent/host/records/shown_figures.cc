@@ -176,6 +176,16 @@ void ShownFigures::note(const v1::Migration& migration, bool rules_out_namesake)
   write(migration.id(), figures);
 }
 
+void ShownFigures::raise(v1::Migration& migration) {
+  ScopedLock lock(mutex_);
+  auto found = noted_.find(migration.id());
+  if (found == noted_.end()) return;
+  const Figures& noted = found->second;
+  migration.set_progress(std::max(migration.progress(), std::min(noted.millionths / 1e6, 1.0)));
+  migration.set_passes(std::max(migration.passes(), noted.passes));
+  if (!noted.is_unknown && noted.millionths > 0) migration.clear_progress_is_unknown();
+}
+
 void ShownFigures::keep(const v1::Migration& record) {
   ScopedLock lock(mutex_);
   auto found = noted_.find(record.id());

@@ -29,6 +29,8 @@ class ShownFigures {
   std::set<std::string> recall(Records& records);
   // Call it before they are shown. A namesake stays noted until one `rules_out_namesake`.
   void note(const v1::Migration& migration, bool rules_out_namesake = false);
+  // Raises the progress and the passes of `migration` to the highest that have been noted of it.
+  void raise(v1::Migration& migration);
   // Call it after note(), with a record that is about to go to the disk. An ending is kept whole.
   void keep(const v1::Migration& record);
   // Gives an open record the ending that was shown of it, if that is noted. It must not be saved
