@@ -1,5 +1,7 @@
 #include "base/block_set.h"
 
+#include "base/prefetch.h"
+
 namespace pageferry {
 
 uint64_t BlockSet::bytes(ChunkRange chunks) const {
@@ -33,6 +35,7 @@ void BlockSet::remove(ChunkRange chunks) const {
 }
 
 void BlockSet::put(ChunkIndex chunk, BlockMask blocks) const {
+  if (in_part_[chunk] || (blocks != 0 && blocks != kAllBlocks)) prefetch_masks_after(masks_[chunk]);
   if (blocks == kAllBlocks) {
     whole_.set(chunk, true);
     return in_part_.set(chunk, false);

@@ -46,6 +46,8 @@ bool Layout::contains(ChunkRange chunks) const {
 }
 
 BlockMask Layout::blocks(ChunkIndex chunk) const {
+  // A pass asks several times for each chunk, and most VMs have only whole ones.
+  if (chunk < chunk_limit() && bytes_ == chunk_limit().value * kChunkBytes) return kAllBlocks;
   return first_blocks(extent(ChunkRange{chunk, chunk + 1}).bytes / kBlockBytes);
 }
 

@@ -43,7 +43,10 @@ void Resends::handle_ack(const InFlight& flight, bool is_prompt) {
   const auto* batch = std::get_if<Batch>(&flight.payload);
   if (batch == nullptr) return;
   repay(flight.payload_bytes / kDeliveredPerResent);
-  for (const Piece& piece : *batch) tries_[piece.chunk.value] = 0;
+  for (const Piece& piece : *batch) {
+    // A store would take the cache line from all other lanes' cores.
+    if (tries_[piece.chunk.value] != 0) tries_[piece.chunk.value] = 0;
+  }
 }
 
 }  // namespace pageferry
