@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (135), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (153), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (69), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (26), [transfer](transfer/README.md) (58).
+By area: [fleet](fleet/README.md) (138), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (69), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (27), [transfer](transfer/README.md) (58).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -13,8 +13,6 @@ By area: [fleet](fleet/README.md) (135), [libvirt](libvirt/README.md) (67), [own
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
-- [A huge page waits a little too long beside faults on small pages](transfer/huge-page-waits-beside-small-ones.md): open.
-- [A starved source takes the link for slower than it is](transfer/starved-source-underrates-the-link.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
@@ -58,4 +56,3 @@ By area: [fleet](fleet/README.md) (135), [libvirt](libvirt/README.md) (67), [own
 - [On real processes a fault can find more bulk ahead of it than the bound](transfer/bulk-ahead-on-real-processes.md): partly fixed.
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](transfer/long-path-loses-its-lanes.md): partly fixed.
-- [Several sources on a link that has slowed down put too much bulk ahead of a fault](transfer/several-sources-on-a-slowed-link.md): partly fixed.

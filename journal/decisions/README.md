@@ -105,6 +105,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
 - [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
+- [libvirt-library](libvirt-library.md): libvirt's own library keeps no deadlines, so the agent speaks its protocol.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 - [vcpu-rounds](vcpu-rounds.md): all vCPUs at once, in place of QEMU's six rounds.
 - [many-disks](many-disks.md): asking the storage about all disks at once in the pause.
@@ -124,6 +125,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [draining-through-nova](draining-through-nova.md): why the planner calls Nova, with which credential, and what it does when Nova finds no host.
 - [novas-api](novas-api.md): what the planner assumes of Nova's API, and where each point can be checked.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): why hosts ask a planner for Nova's force-complete, and whose race leaves instances in `ERROR`.
+- [mending-novas-record](mending-novas-record.md): a script finishes or undoes in Nova a move whose nova-compute has died.
 - [unattended-rollouts](unattended-rollouts.md): the reboot agent, and a judge of stalls over many moves.
 
 ## How we know that it is right

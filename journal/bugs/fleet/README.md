@@ -54,6 +54,7 @@
 | [A drain that `uncordon` had ended went on watching, and exited with 0](ended-drain-succeeded.md) | fixed |
 | [A planner overwrites the only evidence of a lost change](evidence-of-a-lost-change-is-overwritten.md) | fixed |
 | [A source says `failed`, and after a restart does not know the move](failed-move-without-a-witness.md) | fixed |
+| [A failing cell of Nova's passed for an empty host](failing-cell-passed-for-an-empty-host.md) | fixed |
 | [A copy from a planner with a fast clock undid a confirmed cordon](fast-clock-loses-a-cordon.md) | fixed |
 | [A reboot was first granted after a confirmed pause, abort or cordon](first-yes-after-a-pause.md) | fixed |
 | [A fleet overlooked a VM that a move had left paused](fleet-overlooks-a-vm-left-paused.md) | fixed |
@@ -75,6 +76,7 @@
 | [A VM that was lost while the rollout was paused was not told of](loss-in-a-pause-is-swallowed.md) | fixed |
 | [A drain sent more VMs to the host that had just lost one](loss-named-no-destination.md) | fixed |
 | [A lost change that showed only under a later planner went unnoticed](lost-change-unnoticed-by-a-later-planner.md) | fixed |
+| [A rollout passed over a VM whose source lost power in the handover, and its disk](lost-in-the-handover-with-an-empty-disk.md) | fixed |
 | [A VM that went with its source was passed over if its move had no claim](lost-with-its-source-without-a-claim.md) | fixed |
 | [A stopped cell does not go on when its witnesses' disks are mended](mended-disk-does-not-start-the-cell.md) | fixed |
 | [A drain did not answer for a move that called its destination by another name](move-to-another-name-had-no-claim.md) | fixed |
@@ -129,6 +131,7 @@
 | [A drain that FleetLock had begun noted no lost VM](unplanned-drain-noted-no-loss.md) | fixed |
 | [A grant that was given back unused went on counting](unused-grant-stays-in-the-mark.md) | fixed |
 | [Upgrading the planners paused a rollout for a VM that was lost before it](upgrade-paused-a-rollout-for-an-old-loss.md) | fixed |
+| [A nova-compute's write of its version passed for a heartbeat](version-write-passed-for-a-heartbeat.md) | fixed |
 | [A VM that was started on a host with a grant was rebooted](vm-booted-after-a-grant.md) | fixed |
 | [A deadline's order to switch over was not repeated if it was void](void-switch-over-not-repeated.md) | fixed |
 | [A watch gave up, with 15, on a deadline that gRPC had ended early](watch-gave-up-on-an-early-deadline.md) | fixed |

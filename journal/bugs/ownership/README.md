@@ -28,6 +28,7 @@
 | [`abandon` is accepted while the other host's agent only restarts](abandon-in-a-restart.md) | fixed |
 | [`abandon` destroyed a VM that was handed over and whole](abandon-of-a-whole-vm.md) | fixed |
 | [`abandon` was accepted while the VMM lived](abandon-while-the-vmm-lives.md) | fixed |
+| [A host denied an abandoned VM whose VMM still ran it](abandoned-vm-was-denied.md) | fixed |
 | [A boot that never runs damages a paused VM's images as it opens them](admitted-boot-writes-as-it-opens.md) | fixed |
 | [The API's `Cancel` succeeded for a VM that was left paused](api-cancel-left-a-vm-paused.md) | fixed |
 | [`status` did not tell of a VM that had arrived stopped](arrived-stopped-untold.md) | fixed |
@@ -83,6 +84,7 @@
 | [A completed move was shown as under way again](late-attempt-undid-an-arrival.md) | fixed |
 | [A state that came late went with the agent](late-state-was-not-kept.md) | fixed |
 | [The ending of a later attempt than the disk's was open again after the agent's restart](later-attempts-ending-opens-again.md) | fixed |
+| [A restarted agent launched a second VMM beside one that it had not recorded](launch-ran-before-its-record.md) | fixed |
 | [A file server's lease on a marked file failed a boot](lease-failed-a-boot.md) | fixed |
 | [One passing ENOLCK costs a running VMM its lock for good](lock-service-that-was-away.md) | fixed |
 | [A VMM's detach was lost behind its own orders](lost-detach.md) | fixed |

@@ -4,14 +4,11 @@
 
 | bug | state |
 | --- | --- |
-| [A huge page waits a little too long beside faults on small pages](huge-page-waits-beside-small-ones.md) | open |
-| [A starved source takes the link for slower than it is](starved-source-underrates-the-link.md) | open |
 | [Four moves on two cores lost lanes for minutes, on a crowded machine](two-cores-on-a-crowded-machine.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
-| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
@@ -28,6 +25,7 @@
 | [A fault was left on a stuck bulk lane beside idle urgent lanes](fault-left-on-bulk-beside-idle-urgent-lanes.md) | fixed |
 | [Faults beyond 4,096 were forgotten](faults-beyond-4096.md) | fixed |
 | [A lasting storm of small faults kept bulk from the source's lock](faults-starve-bulk-of-the-lock.md) | fixed |
+| [A huge page waited a little too long beside faults on small pages](huge-page-waits-beside-small-ones.md) | fixed |
 | [Precopy never ended if one lane could not connect again](lane-that-stays-down.md) | fixed |
 | [Lanes that read zeros starved the vCPUs](lanes-that-read-zeros-starve-vcpus.md) | fixed |
 | [A description that came late matched every machine](late-description-matched-everything.md) | fixed |
@@ -53,6 +51,7 @@
 | [A VM was handed to a tmpfs that had no room for it](room-counted-for-each-region.md) | fixed |
 | [Two VMs that just fit a tmpfs cannot arrive together](room-counted-twice-as-pages-arrive.md) | fixed |
 | [`--postcopy-after-precopy` could wait for ever](second-pass-not-told.md) | fixed |
+| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | fixed |
 | [A cut that was shorter than `migration.peer_timeout` failed a move](short-cut-failed-a-move.md) | fixed |
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
 | [A chunk that took over 0.3 s on its lane never arrived](slow-chunk-never-arrives.md) | fixed |
@@ -60,5 +59,6 @@
 | [Sound lanes were dropped as silent when an agent's cores were full](sound-lanes-dropped-on-full-cores.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
 | [With lending on 1 GiB pages, a spent budget waited for the wrong pages](spent-budget-waited-for-the-wrong-page.md) | fixed |
+| [A starved source took the link for slower than it is](starved-source-underrates-the-link.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
