@@ -13,9 +13,9 @@ class Arriving : public testing::Test, protected TestDomain {
  protected:
   Arriving() : TestDomain(/*incoming=*/true) {}
 
-  void listen() { command("migrate-incoming", {{"uri", "tcp:[::]:49152"}}); }
+  void order_incoming() { command("migrate-incoming", {{"uri", "tcp:[::]:49152"}}); }
   void run_to_offer(bool with_postcopy = false) {
-    listen();
+    order_incoming();
     agent_says(PAGEFERRY_PHASE_COPYING);
     agent_says(PAGEFERRY_PHASE_OFFERED, with_postcopy);
   }
@@ -43,7 +43,7 @@ TEST_F(Arriving, ContClaimsTheVmAndWaitsForTheHandover) {
 }
 
 TEST_F(Arriving, LibvirtBeginsToFinishOnlyOnceTheVmIsOffered) {
-  listen();
+  order_incoming();
   agent_says(PAGEFERRY_PHASE_COPYING);
   command("query-chardev");
   EXPECT_THAT(to_qemu, IsEmpty());
@@ -52,7 +52,7 @@ TEST_F(Arriving, LibvirtBeginsToFinishOnlyOnceTheVmIsOffered) {
 }
 
 TEST_F(Arriving, ButOneThatRestartsIsNotKeptWaiting) {
-  listen();
+  order_incoming();
   agent_says(PAGEFERRY_PHASE_COPYING);
   command("query-chardev");
   dialogue.handle_hang_up();
@@ -176,7 +176,7 @@ TEST_F(Arriving, PostcopyCompletesWhenTheAgentSaysSo) {
 }
 
 TEST_F(Arriving, AVmThatCouldNotRunHereIsRefused) {
-  listen();
+  order_incoming();
   command("cont");
   EXPECT_EQ(to_libvirt.back(), "cont failed");
   agent_says(PAGEFERRY_PHASE_OFFERED);
@@ -212,7 +212,7 @@ TEST_F(Arriving, TheDisksAreAlsoTakenIfTheAgentHasNotAsked) {
 TEST_F(Arriving, AStreamFromTheSourceGoesToQemuWithThePostcopyThatWasKeptBack) {
   set_capabilities({"postcopy-ram", "return-path"});
   EXPECT_THAT(to_line(last_passed), AllOf(HasSubstr("return-path"), Not(HasSubstr("postcopy"))));
-  listen();
+  order_incoming();
   to_qemu.clear();
   dialogue.handle_stream();
   EXPECT_THAT(to_qemu, ElementsAre("getfd", "migrate-set-capabilities", "migrate-incoming"));
@@ -226,7 +226,7 @@ TEST_F(Arriving, AStreamFromTheSourceGoesToQemuWithThePostcopyThatWasKeptBack) {
 
 TEST_F(Arriving, WithVhostUserTheGuestRunsOnlyOnceEveryPageIsPlaced) {
   uses_vhost_user = true;
-  listen();
+  order_incoming();
   agent_says(PAGEFERRY_PHASE_OFFERED);
   command("cont");
   agent_says(PAGEFERRY_PHASE_HANDED_OVER);
@@ -238,7 +238,7 @@ TEST_F(Arriving, WithVhostUserTheGuestRunsOnlyOnceEveryPageIsPlaced) {
 }
 
 TEST_F(Arriving, AStreamIsIgnoredOnceTheAgentHasBegun) {
-  listen();
+  order_incoming();
   agent_says(PAGEFERRY_PHASE_COPYING);
   dialogue.handle_stream();
   EXPECT_THAT(to_qemu, IsEmpty());
@@ -248,7 +248,7 @@ TEST_F(Arriving, QemuListensItselfForAVmThatWeCannotTakeAndThatComesUnderLibvirt
   movable = fail("private memory");
   command("migrate-set-parameters", {{"tls-creds", "tls0"}});
   to_qemu.clear();
-  listen();
+  order_incoming();
   EXPECT_THAT(to_qemu, ElementsAre("migrate-incoming"));
   EXPECT_THAT(logged, HasSubstr("private memory"));
 }
