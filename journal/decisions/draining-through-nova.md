@@ -42,7 +42,7 @@ Nova cannot refuse a deposed planner's late call, as agents do. A late move is s
 A first version made up an agent's ending for each move that only Nova told of, and gave it to the judge. Since then the judge has learnt to settle claims by endings, so Nova's "completed" could have hidden a loss.
 Now it only adds to a rollout's counts, and only if no agent has told of that move.
 
-If Nova calls a move failed and the domain is on another host, the record has stayed behind, and a rollout pauses. The chaos found that case: the agents call such a move completed.
+If Nova calls a move failed and the domain is on another host, the record has stayed behind, and a rollout pauses. The chaos found that case: the agents call such a move completed. [A script mends it](mending-novas-record.md).
 
 ## Why the reboot waits for Nova too
 Our proof says that no VM is there. But the *source's* nova-compute moves the record, some seconds after the domain has gone, and cleans up after the instance has lost its task. A reboot in between leaves the record behind.

@@ -1,43 +1,63 @@
 # A rollout and faults on a real OpenStack
 
-Debian 12's OpenStack Zed and Ceph, libvirt 9.0 and QEMU 7.2, in [four containers](../../lab/nova/README.md), with guests of 256 MiB under TCG. The machine had a load of 100 to 190 on 32 cores, so **no time here says anything of speed**.
-The packages had the commits that added Nova, on top of 3fb28523 and the few after it.
+Debian 12's OpenStack Zed and Ceph, libvirt 9.0 and QEMU 7.2, in [four containers](../../lab/nova/README.md), with guests of 256 MiB under TCG. The machine had a load of 100 to 450 on 32 cores, at times on only ten of them, so **the times here say little of speed**.
+The packages were built from 4c18672f, with the planner and the script of 573d882d put in. So each tool ran with `--packages`.
 
 ## The rollout
-The demo's steps were run one by one, with mends to the lab in between. `pageferry rollout start` itself ran once, with nobody touching it, and ended after 5 minutes: three hosts rebooted, and four moves, one for each instance.
-No connection broke, all 28,993 commits were stored, no guest read a wrong byte, and the pair never shared a host.
+`./dev demo nova` passed from start to end, with nobody touching it, in 13 minutes. The rollout took 3 of them: three hosts rebooted, and four moves, one for each instance.
+No connection broke, all 8,183 commits were stored, no guest read a wrong byte, and the pair never shared a host.
 
 | the client's longest gap, ms | QEMU's own, before adopting | QEMU's own, onto pageferry | pageferry, in the rollout |
 | --- | --- | --- | --- |
-| Redis, in a guest that outruns the link | 678 | 1,361 | 435 |
-| pgbench | 383 | 501 | 605 |
-| One of the pair, on an ordinary flavour | 130 | 487 | 216 |
-| The other | 88 | 314 | 556 |
+| Redis, in a guest that outruns the link | 986 (678) | 659 (1,361) | 976 (435) |
+| pgbench | 516 (383) | 476 (501) | 1,031 (605) |
+| One of the pair, on an ordinary flavour | 310 (130) | 128 (487) | 1,059 (216) |
+| The other | 483 (88) | 222 (314) | 538 (556) |
 
-Two hosts had their turn at once, each with one of the pair. Nova found no host for the second for three and a half minutes: first because only one host was enabled, and then because its scheduler still counted the first on its old host.
-The rollout waited, and counted no failure. That is where an operator's own mover had paused it.
+In brackets is an earlier run, whose steps were taken one by one. The rollout's moves ran two at a time and beside reboots, so we also moved single guests back and forth:
 
-A second run, as one command, came as far as the rollout's second and third hosts without a failure, and was stopped for want of time. **So the demo has yet to pass as one command.**
+| ms | QEMU's own: the gap | its downtime | pageferry: the gap | its downtime |
+| --- | --- | --- | --- | --- |
+| Redis, outrunning the link | 1,017, 1,179, 1,397 | | 485, 688, 378, 633 | 87 to 117 |
+| An idle guest, on ordinary pages | 212, 314, 173, 193 | 58 to 102 | 303, 445, 369, 326 | 101 to 128 |
+
+**So the busy guest's gap is half of QEMU's, and the idle one's is about 140 ms longer.** Only some 20 ms of that is downtime. The rest was not traced.
+
+Two hosts had their turn at once, each with one of the pair. Nova found no host for the second until the first host was back. The rollout waited, and counted no failure. That is where an operator's own mover had paused it.
+
+**One guest hung after a move by QEMU's own mover,** of about 30, before any host was adopted: both vCPUs spun at one address with interrupts off. A missed write under TCG is our guess. That would fail the demo, which now says whose move it was.
 
 ## Moves under faults
-Runs of seeds 1 to 4 were stopped after 48, 21, 11 and 8 moves, for want of time. **They are 88 of the 100, and no run has reached its end.**
+`./dev chaos nova --clouds 3` made the 100 moves of seed 1 in 25 minutes, and passed. None ran twice or was lost, and all 304,428 acknowledged writes were stored. 85 moved and 15 stayed.
 
-| | moves |
+| Nova's record after the move | moves |
 | --- | --- |
-| Nova had the instance active where it ran, with every write and no wrong byte | 83 |
-| The source's nova-compute was killed at the switchover. The instance ran on at the destination, and Nova had it active at the source | 2 |
-| It was killed at the start. Nova reset the task and ran the move all the same, so it refused force-complete. The move was aborted in libvirt, once by hand, and the instance ran on at the source, in `ERROR` | 2 |
-| **Failed:** a move that nothing should have stopped never began | 1 |
+| Active where the instance ran | 89 |
+| So, but the migration had failed under a killed nova-compute or a long cut. The guide's repair cleared what was left | 4 |
+| Active at the source, though it had moved: the source's nova-compute was killed. The agent refused a hard reboot's second copy, and [the repair](../decisions/mending-novas-record.md) moved the record | 4 |
+| In `ERROR` at the source, where it ran: that nova-compute was killed at the start. The repair made it active | 3 |
 
-None ran twice or was lost. Seed 2 was stopped in another move of the third kind.
+Two runs of the same seed before it were stopped for mistakes of the lab's:
+- At move 2, it called a good evacuation failed. Nova clears the task before it sets the new host. The lab now waits for the migration's record.
+- At move 29, it asked for a repair though a cut had kept Nova from choosing a destination, and the script rightly refused. The other 33 moves of that run passed.
 
-**The failure** came two moves after a killed nova-compute had aborted its move without rolling it back. Nova then refused that destination, since a port binding "already exists" there. The move in between was refused too, and passed, since the check let it stay.
-The chaos now deletes such a binding, as an operator has to, and requires that move to complete as well. It also aborts a move that Nova has disowned, and has Nova hard-reboot an instance whose record has stayed behind, which must start no second copy.
-Seeds 3 and 4 had these changes, but neither reached that hard reboot.
-An earlier run of six moves failed in the same way, after an evacuation had left the instance's folder behind.
+Before the repair existed, runs of seeds 1 to 4 were stopped after 88 moves in all. One of those never began: a killed nova-compute had left a port binding at the destination, and Nova refused that host. The repair deletes such a binding.
 
-**Three moves stayed in precopy for about 100 s,** though Nova had accepted each force-complete. We suspected our emulator of holding a monitor command up. But in the third, `virsh domjobinfo` answered in 62 ms,
-and gdb showed nova-compute's main thread in `virNetClientSendWithReply`, waiting behind the thread of `virDomainMigrateToURI3`. So the wait is inside libvirt's client, most likely for a wake-up that was lost. QEMU's own mover was not run for long enough to show it.
+## The wait for postcopy is libvirt's
+Nova ordered postcopy 0.5 s after the agent had asked, at the median of 80 moves. **In six it took 24 to 83 s,** though Nova had accepted each force-complete. Precopy went on meanwhile.
+We suspected our emulator of holding a monitor command up. But `virsh domjobinfo` answered in 62 ms during such a wait, and gdb showed nova-compute in `virNetClientSendWithReply`, behind the thread of `virDomainMigrateToURI3`.
+In all six, the order came within 0.5 s of the resource tracker's next round, which calls libvirt on the same connection.
+
+So we tried it with no move, and no package of ours. One thread waits in a long call: it resumes a domain whose QEMU is stopped by a signal. Another thread calls `numOfDomains` again and again.
+
+| libvirt | the second thread's connection | result |
+| --- | --- | --- |
+| 9.0 | the same | Call 5, 2 and 8, on three hosts, **hung for the 40 s** until the long call ended |
+| 9.0 | its own | 89,195 calls, the longest 0.01 s |
+| 11.3 | the same | 212,762 calls, the longest 0.13 s |
+
+The client of libvirt 9.0 thus loses the wake-up of the thread that owns the connection, and Debian 13's does not. We saw no such wait in about 30 moves by QEMU's own mover, which are too few to compare the rates.
+A planner could wake the client by asking Nova for the instance's diagnostics. That was not built: the wait costs only time, on one old libvirt.
 
 ## Debian 13
 Only OpenStack itself was tried, since there were no packages of ours. Nova 31 and Neutron 26 came up on Open vSwitch in user space. An instance booted, QEMU's own mover moved it twice, and it still answered. The guide's commands made a credential.
@@ -47,6 +67,10 @@ The newer client exits with 1 after reading commands from its input, and sends a
 | symptom | cause |
 | --- | --- |
 | "No valid host" for one of a pair, up to two minutes after the other has moved | The scheduler's list of each host's instances is stale until its next sync. The lab turns `track_instance_changes` off |
+| "No valid host" for all, just after `pageferry adopt` | A nova-compute that starts enables its service some seconds before it takes `COMPUTE_STATUS_DISABLED` off in Placement. The lab waits for both |
 | Every call about an instance gets 500 after Neutron's restart | Neutron 21.0.0 fails to list ports if that is its first query. The lab lists networks first |
 | A moved instance is in `ERROR` | [Neutron's race](../decisions/asking-nova-for-postcopy.md#instances-in-error-neutrons-race) |
 | No port can be plugged: "Read-only file system" | Given a namespace by path, systemd-nspawn mounts the machine's own /sys, and leaves /proc/sys/net read-only. It is now started inside that namespace |
+
+## Grafana
+Neither Debian nor the conda-forge at hand has it, so nobody has seen the dashboard in a browser.
