@@ -20,3 +20,61 @@ no QEMU, libvirt, fence or stepped clock, and [two power cuts](audit.md#between-
 2. **`virsh migrate` of PostgreSQL on RBD, on four.** Three are hosts. One has Ceph, the client, the operator and the records.
 
 Both draw power cuts, partitions in one direction and in both, delay, loss, stepped clocks and emptied disks. Neither gives a figure of speed.
+
+## The answer
+**Yes, but for one wrong answer, which is mended:** [a rollout passed over a VM that was lost in the handover](../bugs/fleet/lost-in-the-handover-with-an-empty-disk.md).
+No VM ran twice, read a wrong byte, or was lost without a power cut that it could not have outlived. No confirmed write and no ending was lost.
+
+## Method
+[The stations](../../lab/stations/README.md) were written for this, by someone who wrote none of pageferry. The machines were VMs of one or two cores on Linux 7.3, joined by tunnels.
+Agents and planners had their default settings, but for the link's rate and its cap. A power cut killed every program without closing its connections, and dropped what had not been synced. A clock was stepped to 20 s, 5 min or 1 h ahead or behind.
+
+**What these cuts do not show.** The kernel lived on, so a station fakes the rest of a boot. Any `fsync` on that disk also saves all earlier renames, so a missing `fsync` of a folder can hide. No block was half written.
+The machines had KVM only by PVM, as ours has, so the tests of the pause were not run there, and the Linux guest ran under TCG.
+
+## Rollouts
+Eight hosts in four racks, with about 16 stand-in VMs of 24 and 48 MiB that each wrote 2,000 pages a second. The operator ran one rollout after another, and cordoned, drained and paused. Hosts also moved VMs by hand, in run 1 from its tenth minute.
+
+| | run 1 | run 2 | control |
+| --- | --- | --- | --- |
+| Commit | 5e911ab7 | 90aed17b | 90aed17b |
+| Each host's link, Gbit | 0.1 | 0.5 | 0.5 |
+| Power cuts of hosts, and of the control plane | 53, 12 | 19, 3 | 10, 0 |
+| ...that hit a move in the handover, and in postcopy | 2, 15 | 3, 4 | |
+| Emptied disks | 6 | 3 | |
+| Clocks stepped under running programs | 16 | 3 | |
+| Other faults | The whole cell cut at once, 9 partitions of which 8 one way, 15 to 60 ms of delay, 2% loss | 10 ms of delay | |
+| Moves, and those completed | 319, 188 | 357, 276 | 109, 73 |
+| Rollouts done, and reboots granted | 6, 48 | 4, 32 | |
+| VMs lost with their host, in the handover, and in postcopy | 89, 2, 12 | 35, 3, 4 | |
+| Comparisons of all of a VM's memory, none wrong | 4,469 | 2,163 | |
+| Endings that a cut took from a sound disk | 0 | 0 | **51** |
+| Promises held, of 17 | 17 | **16** | |
+
+**The control shows that the cuts bite.** With `fsync` taken out of the hosts' programs by `LD_PRELOAD`, 10 cuts took 51 endings and one whole `state_dir`. It lasted 140 s and was not run to its end.
+A host may forget an ending by the promises, so the judge counts that and does not fail for it.
+
+## `virsh migrate` on RBD
+PostgreSQL with 200,000 rows in a domain of 256 MiB on 2 MiB pages, with its disk on one Ceph OSD. Four clients outside added to rows, a few of which got most writes, and checked each value that came back.
+The domain moved without a break among three hosts, with and without `--postcopy` and `--p2p`. When it was nowhere, the operator booted it again at once. That waited up to 18 s for Ceph to drop the dead QEMU's watch, and never needed a mark to be removed.
+
+| | run 3 |
+| --- | --- |
+| Commit | 90aed17b |
+| Power cuts, and those in the handover and in postcopy | 15, 4, 0 |
+| Emptied disks, and clocks stepped under running programs | 2, 8 |
+| Other faults | 3 partitions of which 2 one way, 5 to 50 ms of delay, 1% loss |
+| `virsh migrate` that succeeded, and that failed | 42, 7 |
+| Boots after a cut | 10 |
+| Confirmed writes, none lost | 31,631 |
+| Promises held, of 13 | 13 |
+
+## What else was seen
+- **A reason can contradict itself:** `out of reach for 15.0 s (nothing heard for 50.0 ms)`. The second time is a lane's limit on silence, and not the outage's length.
+- **Refused moves by hand pause a rollout.** Three that a drained host turns away count as three failures. That is as documented, and was the commonest reason for a pause here.
+- **A source that loses power in precopy pauses a rollout** with `may have lost the VM`. In every such case the VM had indeed gone with its host. No status said that of a VM that lived.
+
+## What we got wrong
+- **Cuts at random times seldom hit a handover:** none of the first 14 did. So `freeze` stops a host at a chosen event, and the cut follows. Even then half missed in run 1, where moves queued on a slow link.
+- **The stand-in guest uses wall clocks** to carry its pace from host to host. After a step of an hour it catches up, and then took up to 17 s over a report, with its lock held. Four moves of run 1 failed rightly, since that VMM did not pause within 5 s.
+- **Faults outlasted the operator in run 1,** since each wait for a moment put off the later ones. Its last rollout ended among them all the same.
