@@ -323,6 +323,19 @@ int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders);
  * from any thread. It does not wait for the agent. */
 void pageferry_will_run(pageferry_vm* vm);
 
+/* Parts of a callback that `pageferry explain` can tell from the rest of it. */
+typedef enum pageferry_step {
+  PAGEFERRY_STEP_SAVING = 0,         /* In `pause`: saving devices, until `pause` returns. */
+  PAGEFERRY_STEP_MANAGER = 1,        /* In `pause`: waiting for the VM's manager. */
+  PAGEFERRY_STEP_CHECKING_DISKS = 2, /* In `pause` or `load`. */
+  PAGEFERRY_STEP_MARKING_DISKS = 3,  /* In `save`: writing the marks of a fence. */
+} pageferry_step;
+
+/* Optional. Call it within a callback, on its thread, with nanoseconds of CLOCK_MONOTONIC. It
+ * serves only to explain the blackout, and does nothing elsewhere. The last call for a step counts.
+ */
+void pageferry_note_step(pageferry_step step, uint64_t from_ns, uint64_t until_ns);
+
 /* Adds bytes to the VM's saved state, which holds up to 64 MiB. Returns 0 for success. */
 int pageferry_state_append(pageferry_state* state, const void* data, size_t length);
 

@@ -57,6 +57,8 @@ decision are summed up first, so one broken log among 5,000 passes still shows.
 
 ## Steps within a callback
 QEMU's pause callback flushes the disks, waits for libvirt, saves the devices and looks at the disks, and `explain` calls all of that stopping vCPUs and I/O. Each has another cure.
-[A patch](blackout-steps-within-callbacks.patch), which is **not applied**, lets a VMM name parts of a callback by `pageferry_note_step()`, and adds four steps: `source_manager`, `source_disk_check`, `fence_mark` and `destination_disk_check`.
+So a VMM can name parts of a callback by `pageferry_note_step()`, which gives four more steps: `source_manager`, `source_disk_check`, `fence_mark` and `destination_disk_check`.
 Their times are one more message that the agent asks for, since the one that there is cannot grow. The callback itself is not split: its order is what keeps a VM from running twice.
-On an earlier commit, the patch's unit tests and six system tests of QEMU's and libvirt's steps passed once. Lint, the tests with the last release and the other tests of `explain` have not run.
+
+A fifth lies in no callback. Under libvirt the destination's QEMU takes its disks between the source's promise and its own acceptance. With 64 disks on slow storage that was 395 ms of 765,
+which `explain` called handing over, and blamed on the link. The destination's core sees both ends of that wait, and records it as `taking_disks`.

@@ -6,12 +6,13 @@ import time
 
 import pytest
 from libvirt import Cloud
+from libvirt import Move as VirshMove
 from rig import wait_until
 from rig.network import loopback_address
 from support import ENDLESS, assert_moved, is_stopped, move, need_hugetlb, spec
 from support.counting import Counting
 from support.handover.manager import COMPLETED, OFFERED, WANT_VM, attached, steer_until
-from support.libvirt.basics import booted, held_at_the_offer
+from support.libvirt.basics import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, held_at_the_offer
 from support.relay import final_memory, nothing
 from support.staging import Staged
 from support.transfer.dirty_log import Precopy, await_hold, logged
@@ -175,6 +176,26 @@ def test_a_qemu_that_does_not_run(rig, a, b, qemu):
     arriving.process.signal(signal.SIGCONT)
     steps = assert_blames("load_queued", a, b)
     assert {"vmm_prepare", "vmm_pause", "vmm_save", "vmm_load", "vmm_resume"} <= steps.keys()
+    assert {"source_disk_check", "fence_mark", "destination_disk_check"} <= steps.keys()
+
+
+@pytest.mark.heavy
+def test_a_libvirtd_that_is_slow_to_let_qemu_save(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    move = VirshMove(booted(cloud), alpha, beta, *CRAWL)
+    move.await_progress()
+    alpha.cut()  # So that precopy cannot end before libvirtd has stopped.
+    alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    alpha.virsh("migrate-setspeed", "db1", FLAT_OUT)
+    alpha.signal_libvirtd(signal.SIGSTOP)
+    alpha.mend()
+    monitor = alpha.monitor("db1")
+    wait_until(lambda: monitor.execute("query-migrate").get("status") == "pre-switchover", "pause")
+    time.sleep(4 * DELAY_S)
+    alpha.signal_libvirtd(signal.SIGCONT)
+    move.succeed()
+    assert "taking_disks" in assert_blames("source_manager", alpha.agent, beta.agent)
 
 
 @pytest.mark.heavy

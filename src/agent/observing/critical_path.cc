@@ -93,8 +93,8 @@ void append_state(const Half& source, const Half& destination, std::vector<Span>
   const Span& host = callback != nullptr ? *callback : *load;
   list.push_back(
       {Step::KIND_LOAD_FAULTS, std::max(host.from, host.until - load->faults), host.until});
-  destination.append_to(list,
-                        {Step::KIND_VMM_LOAD, Step::KIND_LOAD_QUEUED, Step::KIND_LOAD_COMMAND});
+  destination.append_to(list, {Step::KIND_DESTINATION_DISK_CHECK, Step::KIND_VMM_LOAD,
+                               Step::KIND_LOAD_QUEUED, Step::KIND_LOAD_COMMAND});
   if (sending == nullptr) return;
   list.push_back({Step::KIND_SENDING_STATE, sending->from, load->from});
   if (load->finished) list.push_back({Step::KIND_HANDOVER, load->until, sending->until});
@@ -107,10 +107,12 @@ void append_state(const Half& source, const Half& destination, std::vector<Span>
 std::vector<Span> by_precedence(const Half& source, const Half& destination) {
   std::vector<Span> list;
   source.append_to(
+      list, {Step::KIND_SOURCE_MANAGER, Step::KIND_SOURCE_DISK_CHECK, Step::KIND_FENCE_MARK});
+  source.append_to(
       list, {Step::KIND_VMM_PREPARE, Step::KIND_VMM_PAUSE, Step::KIND_VMM_SAVE,
              Step::KIND_PAUSE_QUEUED, Step::KIND_PAUSE_COMMAND, Step::KIND_EARLIER_ATTEMPTS});
-  destination.append_to(
-      list, {Step::KIND_VMM_RESUME, Step::KIND_RESUME_QUEUED, Step::KIND_RESUME_COMMAND});
+  destination.append_to(list, {Step::KIND_VMM_RESUME, Step::KIND_RESUME_QUEUED,
+                               Step::KIND_RESUME_COMMAND, Step::KIND_TAKING_DISKS});
   source.append_to(list, {Step::KIND_HANDOVER, Step::KIND_MANAGER});
 
   bool waited_for_memory = source.find(Step::KIND_TELLING_CLEAN) != nullptr ||

@@ -13,7 +13,7 @@ static_assert(int{std::to_underlying(Decision::kLinkHalfDown)} ==
 static_assert(int{std::to_underlying(Decision::kFitsDowntime)} == v1::Pass::Decision_MAX);
 static_assert(int{std::to_underlying(BlackoutStep::kLastScan)} == v1::Step::KIND_LAST_SCAN);
 static_assert(int{std::to_underlying(BlackoutStep::kVmmResume)} == v1::Step::KIND_VMM_RESUME);
-static_assert(BlackoutSteps::kLimit - 1 == v1::Step::KIND_EARLIER_ATTEMPTS);
+static_assert(BlackoutSteps::kLimit - 1 == v1::Step::KIND_TAKING_DISKS);
 static_assert(int{std::to_underlying(BlackoutStep::kSendingAndLoading)} ==
               v1::Step::KIND_SENDING_AND_LOADING);
 
@@ -24,7 +24,7 @@ v1::Pass::Tracking to_proto(Tracking tracking) {
 
 bool is_of_one_attempt(v1::Step::Kind kind) {
   return kind > v1::Step::KIND_VMM_COLLECT && kind != v1::Step::KIND_VMM_PREPARE &&
-         kind != v1::Step::KIND_EARLIER_ATTEMPTS;
+         (kind < v1::Step::KIND_EARLIER_ATTEMPTS || kind > v1::Step::KIND_FENCE_MARK);
 }
 
 }  // namespace

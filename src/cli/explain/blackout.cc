@@ -22,6 +22,8 @@ constexpr std::string_view kBusySource =
 constexpr std::string_view kBusyDestination =
     "The destination's VMM was busy or did not run. See whether that host is short of cores, and "
     "read the VMM's log.";
+constexpr std::string_view kSlowStorage =
+    "The VM has many disks, or their storage is slow to answer that host.";
 constexpr std::string_view kAskTheOther = "Run `pageferry explain` on the other host too.";
 
 constexpr Phrase kSteps[] = {
@@ -30,10 +32,17 @@ constexpr Phrase kSteps[] = {
     {Step::KIND_PAUSE_QUEUED, "waiting for the source's VMM to begin the pause", kBusySource},
     {Step::KIND_VMM_PREPARE, "the VMM getting ready, while the guest still ran"},
     {Step::KIND_VMM_PAUSE, "the VMM stopping vCPUs and I/O",
-     "That includes draining and flushing its disks, so look at the VM's storage. Under libvirt it "
-     "also waits for libvirtd on the source, and for disks that are being copied."},
+     "That includes draining and flushing its disks, so look at the VM's storage."},
+    {Step::KIND_SOURCE_MANAGER, "waiting for the VM's manager at the source",
+     "Under libvirt that is libvirtd there, which first finishes the disks that it copies. Read "
+     "its log."},
+    {Step::KIND_SOURCE_DISK_CHECK, "the source checking the VM's disks", kSlowStorage},
+    {Step::KIND_FENCE_MARK, "the source marking the fence", kSlowStorage},
+    {Step::KIND_DESTINATION_DISK_CHECK, "the destination checking the VM's disks", kSlowStorage},
+    {Step::KIND_TAKING_DISKS, "the destination's VMM taking the VM's disks", kSlowStorage},
     {Step::KIND_VMM_SAVE, "the VMM saving its devices",
-     "The VMM was slow: read its log, and see whether the VM has devices that it does not need."},
+     "The VMM was slow: read its log, and see whether the VM has devices that it does not need. "
+     "QEMU also lets go of its disks here, so look at the VM's storage."},
     {Step::KIND_VMM_COLLECT, "the VMM handing in its dirty log",
      "That grows with the VM's size and its vCPUs. See whether the source is short of cores."},
     {Step::KIND_LAST_SCAN, "finding what was written",

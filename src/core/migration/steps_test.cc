@@ -143,5 +143,20 @@ TEST(BlackoutSteps, AVmmsTimesCountOnlyIfTheyLieWithinItsCommand) {
   EXPECT_FALSE(save_is_known({kStart + 2ms, kStart + 2ms, kStart + 3ms, kStart + 6ms}));
 }
 
+TEST(BlackoutSteps, TheStepsThatAVmmNamesCountOnlyIfTheyLieWithinItsPause) {
+  CallbackTimes times{kStart + 1ms, kStart + 2ms, kStart + 7ms, kStart + 8ms};
+  times.steps = {.saving = {kStart + 3ms, kStart + 7ms},
+                 .manager = {kStart + 4ms, kStart + 5ms},
+                 .checking_disks = {kStart + 1ms, kStart + 6ms},
+                 .marking_disks = {kStart + 7ms, kStart + 9ms}};
+  BlackoutSteps steps;
+  steps.handle_paused({kStart, times}, kStart + 10ms);
+  EXPECT_EQ(steps[BlackoutStep::kVmmPause].until, kStart + 3ms);
+  EXPECT_EQ(steps[BlackoutStep::kVmmSave].from, kStart + 3ms);
+  EXPECT_EQ(steps[BlackoutStep::kSourceManager].until, kStart + 5ms);
+  EXPECT_EQ(steps[BlackoutStep::kSourceDiskCheck].from, kNever);
+  EXPECT_EQ(steps[BlackoutStep::kFenceMark].from, kNever);
+}
+
 }  // namespace
 }  // namespace pageferry

@@ -29,6 +29,11 @@ enum class BlackoutStep : uint8_t {
   kVmmPrepare = 19,
   kSendingAndLoading,
   kEarlierAttempts = 22,
+  kSourceManager,
+  kSourceDiskCheck,
+  kFenceMark,
+  kDestinationDiskCheck,
+  kTakingDisks,
 };
 
 // When the driver gave a command to the VMM, and what the VMM has said of its latest callbacks.
@@ -40,7 +45,7 @@ struct CommandTimes {
 // When one side's steps of the blackout began and ended. No decision rests on it.
 class BlackoutSteps {
  public:
-  static constexpr size_t kLimit = std::to_underlying(BlackoutStep::kEarlierAttempts) + 1;
+  static constexpr size_t kLimit = std::to_underlying(BlackoutStep::kTakingDisks) + 1;
 
   struct Span {
     Instant from = kNever;
@@ -68,6 +73,7 @@ class BlackoutSteps {
   Span& span(BlackoutStep step) { return spans_[std::to_underlying(step)]; }
   bool handle_answer(BlackoutStep command, BlackoutStep queued, BlackoutStep callback,
                      const CommandTimes& times, Instant now);
+  void handle_named(BlackoutStep step, StepTimes::Span named, const CallbackTimes& callbacks);
 
   std::array<Span, kLimit> spans_;
   std::optional<BlackoutStep> hold_;

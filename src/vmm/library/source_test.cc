@@ -152,13 +152,25 @@ TEST_F(SourceTest, OnlyAnAgentThatHasAskedIsToldWhenCallbacksRan) {
   begin();
   session().time_callbacks();
   pause();
-  auto [began, stopped, between, ended] = session().callback_times();
+  auto [began, stopped, between, ended, named] = session().callback_times();
   EXPECT_EQ(stopped, began);
   EXPECT_TRUE(std::ranges::is_sorted(std::array{began, paused, between, saved, ended, now()}));
 
   restart_agent();
   must(agent_->resume().get());
   EXPECT_EQ(session().callback_times(), CallbackTimes{});
+}
+
+TEST_F(SourceTest, TheStepsThatCallbacksNameReachTheAgent) {
+  behaviour_["pause"] = [] { return pageferry_note_step(PAGEFERRY_STEP_MANAGER, 1, 2), 0; };
+  behaviour_["save"] = [] { return pageferry_note_step(PAGEFERRY_STEP_MARKING_DISKS, 3, 4), 0; };
+  begin();
+  session().time_callbacks();
+  pageferry_note_step(PAGEFERRY_STEP_SAVING, 5, 6);  // This thread is in no callback.
+  pause();
+  EXPECT_EQ(session().callback_times().steps,
+            (StepTimes{.manager = {Instant(1ns), Instant(2ns)},
+                       .marking_disks = {Instant(3ns), Instant(4ns)}}));
 }
 
 TEST_F(SourceTest, AFailedSaveStaysPausedUntilResume) {

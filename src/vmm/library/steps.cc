@@ -1,11 +1,25 @@
 #include "vmm/library/steps.h"
 
+#include <memory>
+
 #include "base/limits.h"
 #include "base/traits.h"
 #include "os/memfd.h"
 #include "os/wait.h"
 
 namespace pageferry::vmm {
+namespace {
+
+// Of the callback that this thread is in.
+[[gnu::tls_model("initial-exec")]] thread_local StepTimes* named_steps = nullptr;
+
+}  // namespace
+
+extern "C" void pageferry_note_step(pageferry_step step, uint64_t from_ns, uint64_t until_ns) {
+  if (named_steps == nullptr || std::max(from_ns, until_ns) > INT64_MAX) return;
+  if (const auto spans = named_steps->all(); static_cast<size_t>(step) < spans.size())
+    *spans[step] = {Instant(Duration(from_ns)), Instant(Duration(until_ns))};
+}
 
 Result<> Steps::check_not_forbidden(const char* name) const {
   if (forbidden_) return fail(Error::Kind::kRefused, "the VM was given up before its {}", name);
@@ -17,11 +31,16 @@ Result<> Steps::run_unless_forbidden(const char* name, bool may_wait, auto callb
   PF_TRY(check_not_forbidden(name));
   may_be_waiting_ = may_wait;
   lock.unlock();
+  StepTimes steps = times_ ? times_->steps : StepTimes();
   Instant began = now();
+  named_steps = &steps;
+  std::unique_ptr<StepTimes*, void (*)(StepTimes**)> naming(
+      &named_steps, [](StepTimes** own) { *own = nullptr; });
   int status = callback();
   Instant ended = now();
   if (!times_) times_ = {.began = began, .stopped = began, .between = ended};
   times_->ended = ended;
+  times_->steps = steps;
   lock.lock();
   may_be_waiting_ = false;
   if (status != 0) return fail("the VMM's {} failed with {}; see the VMM's log", name, status);

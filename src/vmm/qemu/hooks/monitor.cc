@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/mutex.h"
+#include "os/wait.h"
 #include "vmm/qemu/hooks/exports.h"
 #include "vmm/qemu/hooks/safety.h"
 
@@ -17,6 +18,7 @@ namespace pageferry::qemu {
 namespace {
 
 constexpr Duration kLongestSilence = 100ms;
+constexpr std::string_view kBeforeSwitchover = "pre-switchover";
 
 bool is_ending(std::string_view status) {
   return status == "completed" || status == "failed" || status == "cancelled";
@@ -61,6 +63,12 @@ class Monitor::Inbox {
   void forget_migration() {
     ScopedLock lock(mutex_);
     migration_status_.clear();
+    wait_before_switchover_ = {};
+  }
+
+  std::pair<Instant, Instant> wait_before_switchover() {
+    ScopedLock lock(mutex_);
+    return wait_before_switchover_;
   }
 
   // The status of the latest event, as soon as that is an ending, or else after `patience`.
@@ -107,7 +115,9 @@ class Monitor::Inbox {
     if (!message.contains("event")) {
       answers_.push_back(std::move(message));
     } else if (message["event"] == "MIGRATION") {
+      if (migration_status_ == kBeforeSwitchover) wait_before_switchover_.second = now();
       migration_status_ = message["data"].value("status", "");
+      if (migration_status_ == kBeforeSwitchover) wait_before_switchover_.first = now();
     }
     changed_.notify_all();
     return {};
@@ -125,7 +135,12 @@ class Monitor::Inbox {
   Result<> open_ PF_GUARDED_BY(mutex_);
   std::deque<Json> answers_ PF_GUARDED_BY(mutex_);
   std::string migration_status_ PF_GUARDED_BY(mutex_);
+  std::pair<Instant, Instant> wait_before_switchover_ PF_GUARDED_BY(mutex_);
 };
+
+std::pair<Instant, Instant> Monitor::wait_before_switchover() const {
+  return inbox_->wait_before_switchover();
+}
 
 const char* Monitor::end_of_guest() const { return inbox_->end_of_guest(); }
 

@@ -30,6 +30,9 @@ class Monitor {
   // Runs a command that starts one of QEMU's own migrations, and waits until that has completed.
   Result<> migrate(std::string_view command, Json arguments);
 
+  // From when until when the latest of those waited for `migrate-continue`, if it did.
+  std::pair<Instant, Instant> wait_before_switchover() const;
+
   // Whether a block job had ended, or a device had gone, by the time of the latest answer.
   bool has_seen_a_job_or_an_unplug() const;
   bool has_seen_an_unplug() const;
