@@ -57,17 +57,26 @@ constexpr uint64_t kLongestSataArea = 1024;
 // its end.
 constexpr uintptr_t kPortMargin = 256;
 
+int add_to_list(Object* object, void* list) {
+  static_cast<std::vector<Object*>*>(list)->push_back(object);
+  return 0;
+}
+
 }  // namespace
 
 std::vector<Object*> Devices::find(Object* parent, const char* type) const {
   std::vector<Object*> found;
-  for_each_below_(
-      parent,
-      [](Object* object, void* all) {
-        static_cast<std::vector<Object*>*>(all)->push_back(object);
-        return 0;
-      },
-      &found);
+  for_each_below_(parent, add_to_list, &found);
+  std::erase_if(found, [&](Object* object) { return cast_(object, type) == nullptr; });
+  return found;
+}
+
+// A walk looks at every property, and each vCPU has hundreds.
+std::vector<Object*> Devices::find_outside_vcpus(const char* type) const {
+  std::vector<Object*> found{root_()};
+  for (size_t i = 0; i < found.size(); ++i) {
+    if (cast_(found[i], "cpu") == nullptr) for_each_child_(found[i], add_to_list, &found);
+  }
   std::erase_if(found, [&](Object* object) { return cast_(object, type) == nullptr; });
   return found;
 }
@@ -109,7 +118,7 @@ Result<> Devices::check_none_to_unplug() const {
 // ports are an array, and each holds its bus.
 std::vector<Spot> Devices::unmarked_blocks() const {
   std::vector<Spot> blocks;
-  for (Object* controller : find(root_(), "ich9-ahci")) {
+  for (Object* controller : find_outside_vcpus("ich9-ahci")) {
     std::vector<uintptr_t> buses;
     for (Object* bus : find(controller, "IDE")) buses.push_back(reinterpret_cast<uintptr_t>(bus));
     std::ranges::sort(buses);

@@ -30,12 +30,14 @@ class Devices {
   std::vector<Object*> find(Object* parent, const char* type) const;
 
  private:
+  std::vector<Object*> find_outside_vcpus(const char* type) const;
   void add_blocks_at(uintptr_t pointer, std::vector<Spot>& blocks) const;
 
   Linker link_;
   Object* (*root_)() = link_("object_get_root");
-  int (*for_each_below_)(Object*, int (*)(Object*, void* context),
-                         void* context) = link_("object_child_foreach_recursive");
+  using Walk = int(Object*, int (*)(Object*, void* context), void* context);
+  Walk* for_each_child_ = link_("object_child_foreach");
+  Walk* for_each_below_ = link_("object_child_foreach_recursive");
   Object* (*cast_)(Object*, const char* type) = link_("object_dynamic_cast");
   const char* (*type_of_)(const Object*) = link_("object_get_typename");
   Object* (*resolve_)(const char* path, bool* ambiguous) = link_("object_resolve_path");
