@@ -69,6 +69,8 @@ int ioctl(int fd, unsigned long request, ...) {
   struct Record own = *record;
   int result = syscall(SYS_ioctl, fd, request, argument);
   own.ended = now();
+  if (own.request == KVM_GET_CLOCK || own.request == KVM_SET_CLOCK)
+    snprintf(own.text, sizeof own.text, "%llu", ((const struct kvm_clock_data*)argument)->clock);
   if (request == KVM_CREATE_VCPU && result >= 0 && result < kMostFiles) {
     void* map = mmap(0, sizeof **vcpus, PROT_READ, MAP_SHARED, result, 0);
     if (map != MAP_FAILED) vcpus[result] = map;

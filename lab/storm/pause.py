@@ -68,13 +68,17 @@ class Pause:
         outs = {call.fd: call.ended for call in _named(source, "RUN")}.values()
         ins = {call.fd: call.began for call in reversed(_named(destination, "RUN"))}.values()
         last_out, first_in = max(outs), min(ins)
-        clock = _named(source, "GET_CLOCK", last_out)[0].ended
+        read = _named(source, "GET_CLOCK", last_out)[0]
+        clock = read.ended
         get = _named(source, "GET_EVENTS", clock)[0].began
         got = max(call.ended for call in _named(source, "GET_DEBUGREGS", get))
         apics = _named(destination, "SET_LAPIC", got, first_in)
         put = _named(destination, "SET_SREGS", got, first_in)[0].began
         were_put = max(call.ended for call in _named(destination, "SET_DEBUGREGS", put, first_in))
-        started = _named(destination, "SET_CLOCK", were_put, first_in)[0].began
+        given = _named(destination, "SET_CLOCK", were_put, first_in)[0]
+        started = given.began
+        counted_ms = (int(given.text) - int(read.text)) / 1e6
+        self._kvmclock_lost_ms = given.ended - read.began - counted_ms
         self._bounds = [min(outs), last_out, clock, get, got, apics[0].began]
         self._bounds += [max(call.ended for call in apics), put, were_put, started]
         self._bounds += [first_in, max(ins)]
@@ -89,6 +93,7 @@ class Pause:
         return dict(
             pause_ms=bounds[-2] - bounds[1],
             whole_pause_ms=bounds[-1] - bounds[0],
+            kvmclock_lost_ms=self._kvmclock_lost_ms,
             pause_steps_ms={s: b - a for s, (a, b) in zip(STEPS, itertools.pairwise(bounds))},
         )
 

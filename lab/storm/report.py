@@ -7,7 +7,7 @@ from .run import Figures
 
 # The figures that are printed, and their decimals.
 _DECIMALS = dict(p99_ms=1, faults=0, slowest_ms=1, late_s=2, pause_ms=1, whole_pause_ms=1)
-_DECIMALS |= dict(still_ms=0, clock_lost_ms=1)
+_DECIMALS |= dict(still_ms=0, clock_lost_ms=1, kvmclock_lost_ms=1)
 _DECIMALS |= dict(postcopy_s=2, total_s=1, source_cores=1, destination_cores=1)
 # The most that pageferry's median may be, as a share of QEMU's.
 MUSTS = dict(p99_ms=0.2, late_s=0.5, pause_ms=1.0)

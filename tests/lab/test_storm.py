@@ -181,6 +181,7 @@ def test_the_benchmark_moves_a_small_guest_by_postcopy_and_every_read_is_right(
     (run,) = case["runs"][mover]
     assert case["vcpus"] == 7 and run["operations"] > 0 and run["link_gb"] > 0.056
     assert run["faults"] > 0 and 0.4 <= run["p50_ms"] <= run["p99_ms"] <= run["slowest_ms"]
+    assert -1 < run["kvmclock_lost_ms"] < run["pause_ms"]
     assert 0 < run["pause_ms"] < run["whole_pause_ms"] < 1000 * run["total_s"]
     assert min(run["pause_steps_ms"].values()) >= 0
     assert "SET_LAPIC" in next(tmp_path.glob("**/pause.log")).read_text()

@@ -1,6 +1,7 @@
-"""A paused KVM guest keeps its clock, however often it moves before it runs."""
+"""A KVM guest's clock never goes back in a move, and counts most of a running guest's pause."""
 
 import struct
+import time
 
 import pytest
 from rig import wait_until
@@ -18,11 +19,15 @@ GUEST = set_msr(0x4B564D01, CLOCK_PAGE | 1) + LOOP
 
 
 def run_and_read_clock(vm):
-    """What the guest would compute from its clock page and its last rdtsc, in seconds."""
     vm.monitor.execute("cont")
     vm.await_counting()
     vm.await_counting()
     vm.monitor.execute("stop")
+    return read_clock(vm)
+
+
+def read_clock(vm):
+    """What the guest would compute from its clock page and its last rdtsc, in seconds."""
     _, _, stamp, system, factor, shift = struct.unpack("<IIQQIb", vm.read(CLOCK_PAGE, 29))
     ticks = max(0, struct.unpack("<Q", vm.read(LAST_TSC, 8))[0] - stamp)
     ticks = ticks << shift if shift >= 0 else ticks >> -shift
@@ -47,3 +52,15 @@ def test_the_clock_of_a_vm_that_has_arrived_paused_does_not_go_back(rig, a, b, q
         with held_before_the_handover(b, a):
             b.cancel("db1")
     assert run_and_read_clock(vm) >= before
+
+
+def test_the_clock_counts_the_wait_at_the_destination_and_no_more(rig, a, b, qemu, kvm):
+    source = Counting(rig, a, qemu, *KVM, first=GUEST)
+    arriving = Counting(rig, b, qemu, *KVM, first=GUEST, incoming=True)
+    began = time.monotonic()
+    source.await_counting()
+    source.await_counting()
+    with held_before_the_handover(a, b):
+        before = read_clock(source)
+        time.sleep(0.5)
+    assert 0.5 < run_and_read_clock(arriving) - before < time.monotonic() - began

@@ -3,14 +3,17 @@
 #include <linux/kvm.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <span>
+#include <utility>
 
 #include "base/units.h"
 #include "os/fd.h"
+#include "os/wait.h"
 #include "vmm/qemu/hooks/safety.h"
 
 namespace pageferry::qemu {
@@ -18,6 +21,11 @@ namespace {
 
 // A vCPU answers at once unless its thread waits for a core, and then the pause is long anyway.
 constexpr Duration kPatience = 500ms;
+
+// A VM that waits for longer has been paused on purpose, and QEMU stops the clock of such a VM.
+constexpr Duration kMostToMakeUp = 1s;
+// As the VM starts, QEMU calls handlers by rising priority. The clock's has 0.
+constexpr int kBeforeClock = -1;
 
 // struct kvm_msrs, which C++ cannot give entries.
 struct Registers {
@@ -164,6 +172,26 @@ void KvmClock::let_run_until_saved() {
   BigLock lock(qemu_);
   State* clock = stopped_state().value_or(nullptr);
   if (clock != nullptr && clock->is_from_a_stop) clock->is_from_a_pause = false;
+}
+
+// A QEMU loads one VM at most, so this adds one handler.
+void KvmClock::let_run_since(Instant began) {
+  using Handler = void(void* context, bool running, int state);
+  auto* add_handler =
+      exported<void*(Handler*, void*, int)>("qemu_add_vm_change_state_handler_prio");
+  if (add_handler == nullptr || state_.value_or(nullptr) == nullptr) return;
+  BigLock lock(qemu_);
+  runs_since_ = began;
+  add_handler(
+      [](void* self, bool running, int) {
+        if (running) static_cast<KvmClock*>(self)->handle_start();
+      },
+      this, kBeforeClock);
+}
+
+void KvmClock::handle_start() {
+  if (const std::optional<Instant> since = std::exchange(runs_since_, {}))
+    (*state_)->nanoseconds += std::min(now() - *since, kMostToMakeUp) / 1ns;
 }
 
 }  // namespace pageferry::qemu

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
+#include "base/units.h"
 #include "vmm/qemu/hooks/exports.h"
 
 namespace pageferry::qemu {
@@ -11,7 +13,8 @@ namespace pageferry::qemu {
 // leaves out any that is slow to answer, and finds nothing without KVM.
 std::set<uint64_t> kvm_clock_addresses(const Exports& qemu);
 
-// The guest's kvmclock, if it has one. Each method takes QEMU's big lock.
+// The guest's kvmclock, if it has one. Each method takes QEMU's big lock. QEMU calls into this, so
+// it lasts until QEMU exits.
 class KvmClock {
  public:
   explicit KvmClock(const Exports& qemu) : qemu_(qemu) {}
@@ -28,14 +31,21 @@ class KvmClock {
   // clock whose layout is unknown.
   void let_run_until_saved();
 
+  // Call it after loading a VM that was running. QEMU would start its clock where the save has
+  // left it. This has the clock count the time from `began` until that start too, up to a second.
+  void let_run_since(Instant began);
+
  private:
   struct State;
+
+  void handle_start();
 
   // It is null if the VM runs, or has no kvmclock. This needs the big lock.
   Result<State*> stopped_state() const;
 
   const Exports& qemu_;
-  Result<State*> state_;  // The clock cannot be unplugged.
+  Result<State*> state_;               // The clock cannot be unplugged.
+  std::optional<Instant> runs_since_;  // The big lock covers this.
 };
 
 }  // namespace pageferry::qemu

@@ -156,8 +156,6 @@ bool Monitor::has_seen_a_job_or_an_unplug() const { return inbox_->has_seen_a_jo
 
 bool Monitor::has_seen_an_unplug() const { return inbox_->has_seen_an_unplug(); }
 
-void Monitor::close() { ::shutdown(inbox_->fd(), SHUT_RDWR); }
-
 Result<Json> Monitor::execute(std::string_view command, Json arguments, int fd) {
   PF_TRY(send(Json{{"execute", command}, {"arguments", std::move(arguments)}}.dump(), fd));
   Json answer = PF_TRY(inbox_->take_answer());

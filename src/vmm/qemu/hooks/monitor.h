@@ -39,8 +39,6 @@ class Monitor {
   // QEMU's name for the state of a guest that has powered off or panicked, or else null.
   const char* end_of_guest() const;
 
-  void close();
-
  private:
   class Inbox;
 
