@@ -46,16 +46,18 @@ def _parser():
     option(
         "--postgresql",
         action="store_true",
-        help="time its client's longest gap instead; takes only --runs",
+        help="time its client's longest gap instead; takes only --runs, --mover and --explain",
     )
+    option("--explain", action="store_true", help="print pageferry's account of each such move")
     option("--report", dest="report_file", metavar="FILE", help="write all figures there, as JSON")
     return parser
 
 
 def main():
     options = vars(_parser().parse_args())
+    explains = options.pop("explain", False)
     if options.pop("postgresql", False):
-        return gap.run(options["runs"])
+        return gap.run(options["runs"], options["mover"], explains)
     return options.pop("run")(**options)
 
 

@@ -6,6 +6,7 @@ import itertools
 import signal
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from qemu import versions
 from qemu.guest import best_accelerator
@@ -13,6 +14,7 @@ from rig import PROGRAMS, Rig
 
 from . import EMULATOR, NATIVE, Cloud, Move
 from .postgres import Pgbench, PostgresDomain
+from .vcpu_log import VcpuLog
 
 _MOVERS = {"pageferry": EMULATOR, "qemu": NATIVE}
 _FLAGS = "--p2p", "--postcopy", "--postcopy-after-precopy"
@@ -22,14 +24,18 @@ _LEAD_S = 1.5
 Window = tuple[float, float]
 
 
+def _ms(window: Window) -> float:
+    return 1e3 * (window[1] - window[0])
+
+
 class _Client(Pgbench):
     def set_running(self, runs: bool) -> None:
         self._process.signal(signal.SIGCONT if runs else signal.SIGSTOP)
 
-    def longest_gap_ms(self, start: float, end: float) -> float:
+    def longest_gap(self, start: float, end: float) -> Window:
         """After finish()."""
         answers = sorted(done for _, done in self._times if start < done < end)
-        return 1e3 * float(max(b - a for a, b in itertools.pairwise([start, *answers, end])))
+        return max(itertools.pairwise([start, *answers, end]), key=_ms)
 
 
 class _Player:
@@ -42,7 +48,8 @@ class _Player:
         self._client = _Client(self._domain, clients=_VCPUS)
         self._client.await_transactions(500)
         self._client.set_running(False)
-        self._windows: list[tuple[Window, Window]] = []
+        self._vcpus = VcpuLog(self._domain)
+        self._moves: list[tuple[Window, Window, str]] = []
 
     def move(self) -> None:
         source, destination = self._hosts
@@ -52,29 +59,38 @@ class _Player:
         began, move = time.time(), Move(self._domain, source, destination, *_FLAGS)
         move.succeed()
         time.sleep(_LEAD_S)
-        self._windows.append(((began, time.time()), (began - _LEAD_S, began)))
+        ended, account = time.time(), ""
         self._client.set_running(False)
         if self._mover == "pageferry":
             move.by_pageferry()
+            account = destination.agent.cli("explain", self._domain.name).stdout
+        *_, stop, start = self._vcpus.changes()
+        self._moves.append(((began, ended), (stop.time, start.time), account))
         self._hosts = [destination, source]
 
-    def gaps_ms(self) -> list[list[float]]:
-        """Those of the moves, and those of the time just before each."""
+    def report(self, explains: bool) -> None:
         self._client.set_running(True)
         self._client.finish()
-        gap = self._client.longest_gap_ms
-        return [[gap(*window) for window in kind] for kind in zip(*self._windows)]
-
-
-def run(runs: int) -> None:
-    with contextlib.ExitStack() as stack:
-        players = {mover: _Player(stack.enter_context(Rig()), mover) for mover in _MOVERS}
-        for player in [*players.values()] * runs:
-            player.move()
-        for mover, player in players.items():
-            during, before = player.gaps_ms()
-            each = ", ".join(f"{ms:.0f}" for ms in during)
-            medians = (
-                f"median {statistics.median(during):.0f}, at rest {statistics.median(before):.0f}"
+        gaps, at_rest = [], []
+        for (began, ended), pause, account in self._moves:
+            gap = self._client.longest_gap(began, ended)
+            gaps.append(_ms(gap))
+            at_rest.append(_ms(self._client.longest_gap(began - _LEAD_S, began)))
+            print(
+                f"{self._mover}: a gap of {_ms(gap):.0f} ms, from {_ms((pause[0], gap[0])):+.0f} "
+                f"to {_ms((pause[0], gap[1])):+.0f}, and a pause from 0 to {_ms(pause):.0f}"
             )
-            print(f"{mover}: the longest gaps were {each} ms; {medians}")
+            print(account * explains, end="")
+        medians = f"median {statistics.median(gaps):.0f}, at rest {statistics.median(at_rest):.0f}"
+        print(f"{self._mover}: {medians}, worst {max(gaps):.0f}")
+
+
+def run(runs: int, movers: list[str] | None, explains: bool) -> None:
+    with contextlib.ExitStack() as stack:
+        rigs = {mover: stack.enter_context(Rig()) for mover in movers or _MOVERS}
+        with ThreadPoolExecutor() as threads:
+            players = list(threads.map(_Player, rigs.values(), rigs))
+        for player in players * runs:
+            player.move()
+        for player in players:
+            player.report(explains)
