@@ -121,6 +121,21 @@ TEST_F(StagingTest, ComparedPiecesLeaveOldestFirstAndAsFarAsThereIsRoom) {
   EXPECT_EQ(staging_.count(kBulk, kCompared).pieces, 1);
 }
 
+TEST_F(StagingTest, ScatteredBlocksFromThePoolShareOneFrameThatFitsTheRoom) {
+  Batch scattered;
+  for (ChunkIndex chunk; chunk.value < kUsualBatchChunks; ++chunk)
+    scattered.push_back(table_.take(chunk, kAllBlocks).value());
+  finish(staging_.begin_comparing(kBulk, scattered));
+  staging_.hand_compared(kBulkLane, kPriority, 32);
+  Batch batch = send();
+  for (Piece& piece : batch) {
+    piece.compared = true;
+    piece.changes.data = piece.doubtful();
+  }
+  EXPECT_TRUE(wants_one_frame(batch));
+  EXPECT_EQ(batch.size(), 32 * kBlockBytes / wire::kMostPatchBytes);
+}
+
 TEST_F(StagingTest, AllOfAVmCanBeWithheldAndComesBack) {
   for (uint64_t chunk = 0; chunk < test_.layout.chunk_limit().value; ++chunk) {
     staging_.hand(kBulkLane, kPriority, take({chunk}));
