@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/hooks/descriptions.h"
 #include "vmm/qemu/hooks/safety.h"
 
 namespace pageferry::qemu {
@@ -41,10 +42,7 @@ Result<> clear_variables_before_their_load() {
       description = static_cast<Description*>(::dlsym(handle, "vmstate_uefi_variable"));
   }
   if (description == nullptr || description->before_load != nullptr) return {};
-  const auto address = reinterpret_cast<uintptr_t>(&description->before_load);
-  void* page = reinterpret_cast<void*>(address - address % ::getpagesize());
-  if (::mprotect(page, 1, PROT_READ | PROT_WRITE) != 0)
-    return fail_errno("preparing QEMU for the firmware's variables");
+  PF_TRY(make_writable(static_cast<void*>(&description->before_load)));
   description->before_load = [](void* variable) {
     std::memset(variable, 0, ::malloc_usable_size(variable));
     return 0;

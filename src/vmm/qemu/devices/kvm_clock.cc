@@ -8,12 +8,12 @@
 #include <condition_variable>
 #include <memory>
 #include <mutex>
-#include <span>
 #include <utility>
 
 #include "base/units.h"
 #include "os/fd.h"
 #include "os/wait.h"
+#include "vmm/qemu/hooks/descriptions.h"
 #include "vmm/qemu/hooks/safety.h"
 
 namespace pageferry::qemu {
@@ -77,24 +77,11 @@ struct SavedField {
   size_t size() const { return words[words[0] == 0 ? 2 : 1]; }
 };
 
-bool is_in_a_program(const void* address) {
-  Dl_info place{};
-  return ::dladdr(address, &place) != 0;
-}
-
-// One of the first words of a VMStateDescription points to its fields. Which one depends on the
-// version.
 const SavedField* find_clock_field(const void* const* description) {
-  constexpr size_t kWords = 13;
-  for (const void* word : std::span(description, kWords)) {
-    if (reinterpret_cast<uintptr_t>(word) % alignof(SavedField) != 0 || !is_in_a_program(word))
-      continue;
-    const auto* field = static_cast<const SavedField*>(word);
-    if (is_in_a_program(field->name) && std::string_view(field->name) == "clock" &&
-        field->size() == sizeof(uint64_t) && field->offset() % alignof(uint64_t) == 0)
-      return field;
-  }
-  return nullptr;
+  const auto* field =
+      reinterpret_cast<const SavedField*>(find_named(description, kWordsOfDescription, "clock"));
+  if (field == nullptr || field->size() != sizeof(uint64_t)) return nullptr;
+  return field->offset() % alignof(uint64_t) == 0 ? field : nullptr;
 }
 
 }  // namespace
