@@ -38,7 +38,8 @@ bool Reconnector::take_turn(Need need, Instant now) {
   bool slow = now < shared_.slow_until.load();
   bool is_chosen = index_ == kQueuingLane || need == Need::kThisLane;
   // A slow destination has no use for more lanes, and other VMs may be waiting for their first.
-  bool is_spare = need == Need::kAnyLane ? index_ > kQueuingLane : slow && !is_chosen;
+  bool has_no_use = need == Need::kAllLanes ? now < shared_.stalls_until.load() : slow;
+  bool is_spare = need == Need::kAnyLane ? index_ > kQueuingLane : has_no_use && !is_chosen;
   if (has_lasted && is_spare) return false;
 
   // Most calls are short. Some are long enough for a slow network. Each lane makes those half as
@@ -78,6 +79,7 @@ void Reconnector::note_slowness(Duration silence, Instant now) {
   slow_until_ =
       std::max(slow_until_, now + std::min(kMemory * silence, kLongestQueue * settings_.silence));
   shared_.slow_until = std::max(shared_.slow_until.load(), slow_until_);
+  if (up_) shared_.stalls_until = std::max(shared_.stalls_until.load(), slow_until_);
 }
 
 bool Reconnector::handle_down(Instant now, bool awaits_vmm) {

@@ -22,12 +22,16 @@ class Reconnector {
     std::array<std::atomic<Instant>, 2> came_up{};   // By channel: when a lane last did.
     std::array<std::atomic<Instant>, 2> answered{};  // And when that lane had called.
     std::atomic<Instant> slow_until{};               // Till then, the destination counts as slow.
+    std::atomic<Instant> stalls_until{};  // The same, by the silences of lanes that were up.
   };
 
   // What the migration needs in order to go on, when this lane is down.
   enum class Need : uint8_t {
     kAnyLane,   // Of its channel, which has none.
     kThisLane,  // A pass cannot end until it is back, since it went down with frames in flight.
+    // The migration has waited in line, and now has its turn. If its calls were answered late, that
+    // was for the moves ahead of it.
+    kAllLanes,
     kNone,
   };
 

@@ -113,6 +113,14 @@ TEST_F(ReconnectorTest, ASlowDestinationGetsNoMoreLanesUntilItHasLongBeenPrompt)
   EXPECT_TRUE(lanes_[3].take_turn(kNone, now));
 }
 
+TEST_F(ReconnectorTest, AMoveThatGetsItsTurnCallsAllLanesUnlessOneThatWasUpHasStalled) {
+  come_up(lanes_[2], kStart + 4s, 1s);
+  EXPECT_THAT(callers(kNone, kStart + 4s), ElementsAre(2));
+  EXPECT_EQ(callers(kAllLanes, kStart + 4s).size(), lanes_.size());
+  lanes_[2].handle_frame(kStart + 5s);
+  EXPECT_THAT(callers(kAllLanes, kStart + 5s), ElementsAre(2));
+}
+
 TEST_F(ReconnectorTest, ALaneThatAPassWaitsForQueuesThoughTheDestinationIsSlow) {
   come_up(lanes_[2], kStart + 4s, 1s);
   EXPECT_TRUE(lanes_[3].take_turn(kThisLane, kStart + 4s));
