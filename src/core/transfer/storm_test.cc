@@ -12,7 +12,7 @@ class Storm {
  public:
   explicit Storm(BlockMask lacking = 1, uint16_t peer_version = wire::kVersion,
                  uint64_t page_bytes = 2 * kMiB)
-      : test_{{}, {{kGiB, page_bytes}}} {
+      : test_{{}, {{std::max(kGiB, 2 * page_bytes), page_bytes}}} {
     sender_.handle_peer_version(peer_version);
     sender_.flow().handle_greeting(400us);
     sender_.freeze();
@@ -82,6 +82,14 @@ TEST(Storm, TheFirstUrgentLaneCarriesPagesIfNoOtherIsFit) {
   }
   EXPECT_TRUE(std::holds_alternative<Batch>(step));
   EXPECT_LE(storm.now() - kStart, 7ms);
+}
+
+TEST(Storm, ALongPageHasTheFirstUrgentLaneTooAndBulkRests) {
+  Storm storm(kAllBlocks, wire::kVersion, kGiB);
+  storm.sender().handle_lane_up(kBulkLane);
+  storm.scan();
+  EXPECT_TRUE(std::holds_alternative<Batch>(storm.ask_for(1)));
+  EXPECT_TRUE(std::holds_alternative<Wait>(storm.poll(kBulkLane)));
 }
 
 size_t count_lanes_that_join(Storm& storm) {
