@@ -122,10 +122,11 @@ TEST_F(WindowTest, ForgetsAMigrationThatHasEnded) {
 }
 
 // What a migration piles up in four round trips, if the link stops after a bare sample.
-uint64_t bytes_sent_into_a_stop(Duration round_trip, uint32_t granted) {
+uint64_t bytes_sent_into_a_stop(Duration round_trip, uint32_t granted, bool may_fault = true) {
   LinkScheduler link(kRate, kBound);
   Flow flow({1}, link);
   Instant now(1h);
+  if (may_fault) link.postcopies().handle_progress({2}, 1, now);
   auto bid = [&] { return flow.bid({8}, Priority::kPrecopy, kChunkBytes, false, now); };
   flow.handle_greeting(round_trip);
   flow.handle_grant({now, granted}, now);
@@ -145,6 +146,17 @@ TEST(Window, HoldsOneRoundTripOfThePathAndOfTheShareThatIsGranted) {
       EXPECT_GE(bytes, path);
       EXPECT_LE(bytes, path + 3 * kChunkBytes);
     }
+  }
+}
+
+TEST(Window, HasRoomForALongFrameOnlyWhileNoVmCanFaultAndTheLinkIsNotShared) {
+  for (Duration round_trip : {kRoundTrip, 10 * kRoundTrip}) {
+    uint64_t path = kRate.bytes_in(round_trip);
+    uint64_t alone = bytes_sent_into_a_stop(round_trip, wire::Grant::kWhole, false);
+    EXPECT_GE(alone, path + kMaxBatchBytes);
+    EXPECT_LE(alone, path + kMaxBatchBytes + 2 * kChunkBytes);
+    EXPECT_LE(bytes_sent_into_a_stop(round_trip, wire::Grant::kWhole / 4, false),
+              path / 4 + 3 * kChunkBytes);
   }
 }
 

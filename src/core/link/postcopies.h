@@ -24,6 +24,7 @@ class Postcopies {
   }
   void forget(Key key) { handle_progress(key, 0, {}); }
 
+  bool empty() const { return entries_.empty(); }
   bool has_other_than(Key key, Instant now) const {
     return std::ranges::any_of(entries_, [&](const Entry& entry) {
       return entry.key != key && now < entry.time + kStuck;
