@@ -306,6 +306,7 @@ class Judge:
                 self.outcomes,
                 self.endings,
                 self.attempts,
+                self.progress_over_attempts,
                 self.precopy,
                 self.rate,
                 self.audit,
@@ -1171,6 +1172,18 @@ class Judge:
             return
         fallen = [s for s in shown if s["t0"] > heard["t"] and rank(s)[0] < rank(heard)[0]]
         self.hold(42, not fallen, m, f"a late attempt at {m.to} showed {[*map(rank, fallen[:1])]}")
+
+    def progress_over_attempts(self, m):
+        """It does not fall from one attempt to the next, whatever the disk, until a reboot.
+        The last release's did."""
+        is_old = first(self.r.of["agent_started"], host=m.to, is_old=True)
+        if is_old or first(self.r.of["notes_lost"], host=m.to, id=m.id):
+            return
+        shown = [s for s in m.seen[m.to] if not s["watch"] and s["phase"] != "PHASE_UNSPECIFIED"]
+        pairs = [(a, b) for a in shown for b in shown if a["berth"] != b["berth"]]
+        figures = [(a["progress"], b["progress"]) for a, b in pairs if a["t"] < b["t0"]]
+        fallen = [pair for pair in figures if pair[1] < pair[0] - 1e-6]
+        self.hold(42, not fallen, m, f"progress fell between attempts: {fallen[:1]}", bool(figures))
 
     def gives_way_to_an_attempt(self, m, host, old, new):
         """A destination's `unknown` is no ending, and the source may begin another attempt."""
