@@ -191,6 +191,9 @@ class Move:
             if re.match(r"steer \d", e["line"])
         ]
         self.powered_off = first(self.here + self.there, what="power_off", runs=1)
+        # A guest runs before its resume callback returns, and may power off meanwhile.
+        resumed = first(self.there, what="return", name="resume", failed=0)
+        self.has_run = min(when(resumed), when(first(self.there, what="power_off", runs=1)))
         self.lied = bool(self.taken_over and self.stayed)
 
     def ordered(self, word):
@@ -580,10 +583,9 @@ class Judge:
         ):
             self.hold(16, m.arrived, m, "a resume failed, and the VM did not arrive")
         if m.moved:
-            resumed = first(m.there, what="return", name="resume", failed=0)
             self.hold(
                 17,
-                when(resumed) <= m.moved["t"],
+                m.has_run <= m.moved["t"],
                 m,
                 "the source let go before the VM ran at the destination",
             )
@@ -1062,7 +1064,7 @@ class Judge:
             if host in m.former and outcome != "UNKNOWN":
                 return outcome in ("CANCELLED", "FAILED")
             if outcome == "COMPLETED":
-                return when(first(m.there, what="return", name="resume", failed=0)) <= t
+                return m.has_run <= t
             if outcome in ("CANCELLED", "FAILED"):
                 if host == m.to:
                     return not m.ran or self.has_twin(m, t)
