@@ -39,7 +39,7 @@ configure_openstack() {
   cat >~/openrc <<END
 export OS_AUTH_URL=http://control:5000/v3 OS_USERNAME=admin OS_PASSWORD=x OS_PROJECT_NAME=admin
 export OS_USER_DOMAIN_NAME=Default OS_PROJECT_DOMAIN_NAME=Default OS_IDENTITY_API_VERSION=3
-export OS_COMPUTE_API_VERSION=2.88 PYTHONWARNINGS=ignore
+export PYTHONWARNINGS=ignore
 END
   cat >/etc/keystone/keystone.conf <<END
 $(database database keystone)
