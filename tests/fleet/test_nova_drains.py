@@ -159,6 +159,21 @@ def test_a_move_is_not_asked_for_again_under_a_token_with_access_rules(cloud):
     assert not nova.moving()
 
 
+def test_an_instance_waits_while_one_that_must_stay_apart_from_it_moves(cloud):
+    nova = cloud.nova
+    nova.servers[cloud.instance]["server_groups"] = ["anti-affinity:1"]
+    partner = nova.add_server("instance-2", "elsewhere", server_groups=["anti-affinity:1"])
+    nova.start_move(partner)
+
+    def waits():
+        assert nova.moving() == [partner]
+        return f"{partner}, of its server group" in cloud.plane.cli("drain", "a", "--detach").stdout
+
+    wait_until(waits, "the drain to name the other", every=0.3)
+    nova.end_move(partner, at="a third")
+    wait_until(lambda: nova.moving() == [cloud.instance], "its own move", every=0.1)
+
+
 def test_a_host_that_an_operator_has_disabled_in_nova_stays_so(cloud):
     nova, plane = cloud.nova, cloud.plane
     nova.services["a"] |= dict(status="disabled", disabled_reason="bad DIMM")

@@ -12,7 +12,7 @@ import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from urllib.parse import parse_qsl, urlsplit
+from urllib.parse import parse_qsl, unquote, urlsplit
 
 SECRET = 'a "secret" $(x)'
 HOST, TASK = "OS-EXT-SRV-ATTR:host", "OS-EXT-STS:task_state"
@@ -35,7 +35,7 @@ class _Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         body = json.loads(body) if body else dict(parse_qsl(url.query))
         with nova.lock:
-            status, answer = nova.answer(self.command, url.path, body, self.headers)
+            status, answer = nova.answer(self.command, unquote(url.path), body, self.headers)
             text = answer if isinstance(answer, bytes) else json.dumps(answer).encode()
         with contextlib.suppress(ConnectionError):  # The planner may have been killed.
             self.send_response(status)
@@ -52,6 +52,7 @@ class _Handler(BaseHTTPRequestHandler):
 class FakeNova(contextlib.AbstractContextManager):
     """`spoilt` has answers that take the place of its own, by a pattern for "METHOD PATH".
 
+    A server group's id begins with its policy and a colon.
     The cell's database is down for each call for which `is_cell_down(path, query)` is true.
     A move that it is asked for goes on until the test ends it. Each page of servers has only one.
     """
@@ -131,6 +132,10 @@ class FakeNova(contextlib.AbstractContextManager):
                 return 200, {}
             case "GET", "v2.1", "os-migrations":
                 return 200, {"migrations": self._migrations_with(**body)}
+            case "GET", "v2.1", "os-server-groups", group:
+                members = [key for key, it in self.servers.items() if group in it["server_groups"]]
+                fields = dict(id=group, policy=group.partition(":")[0], members=members)
+                return 200, {"server_group": fields}
             case "GET", "v2.1", "servers", "detail":
                 return 200, self._page_of_servers(**body)
             case _, "v2.1", "servers", its_id, *rest if its_id in self.servers:

@@ -161,6 +161,23 @@ Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host
   return arriving;
 }
 
+Result<> check_group_at_rest(Api& api, const std::string& instance) {
+  const Json server = PF_TRY(get_server(api, instance));
+  for (const Json& id : member(server, "server_groups")) {
+    if (!id.is_string()) continue;
+    const std::string path = "/os-server-groups/" + escaped(id.get<std::string>());
+    const Json group = PF_TRY(get_part(api, path, "server_group"));
+    if (text_in(group, "policy") != "anti-affinity") continue;
+    for (const Json& other : member(group, "members")) {
+      if (!other.is_string() || other == instance) continue;
+      const NovaInstance state = instance_of(PF_TRY(get_server(api, other.get<std::string>())));
+      if (state.status == "MIGRATING")
+        return fail("it waits while Nova moves {}, of its server group", state.id);
+    }
+  }
+  return {};
+}
+
 Result<> start_move(Api& api, const std::string& instance) {
   PF_TRY(api.post_move(path_of(instance) + "/action",
                        {{"os-migrateLive", {{"host", nullptr}, {"block_migration", "auto"}}}}));

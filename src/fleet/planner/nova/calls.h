@@ -17,6 +17,9 @@ Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& ho
 // The instances that Nova is moving to that host.
 Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host);
 
+// Fails while another instance of its anti-affinity group is moving. Nova's scheduler does not
+// count that move, and may choose the same host. A later check then leaves this instance in ERROR.
+Result<> check_group_at_rest(Api& api, const std::string& instance);
 // Nova may have begun the move even if this fails.
 Result<> start_move(Api& api, const std::string& instance);
 // Returns nothing while Nova still has the instance on the host `from`, and has a task for it.

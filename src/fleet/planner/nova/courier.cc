@@ -82,6 +82,8 @@ Result<NovaHost> Courier::tend_service(const NovaErrand& errand) {
 }
 
 Result<> Courier::ask_for_move(const std::string& instance) {
+  ScopedLock lock(asking_);
+  PF_TRY(check_group_at_rest(api_, instance));
   PF_TRY(check_in_office());
   PF_TRY(start_move(api_, instance));
   log::info("asked Nova for a move", {{"instance", instance}});

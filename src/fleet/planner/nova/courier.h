@@ -26,6 +26,7 @@ class Courier {
 
   Api& api_;
   Leader& leader_;
+  CheckedMutex asking_;  // So that each request sees the moves that earlier ones have begun.
   std::jthread thread_;
 };
 
