@@ -1,4 +1,4 @@
-"""A VMM with no vCPUs that speaks the socket protocol of docs/vmm.md itself, and so can lie."""
+"""A VMM with no vCPUs that speaks the protocol of docs/formats.md itself, and so can lie."""
 
 import contextlib
 import ctypes

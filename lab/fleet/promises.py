@@ -1,4 +1,4 @@
-"""One function for each promise of docs/fleet.md. Each yields how a Story breaks it."""
+"""One function for each rule of src/fleet/README.md. Each yields how a Story breaks it."""
 
 import itertools
 from collections import Counter
