@@ -19,6 +19,8 @@ AUDIT_PORT, REBOOT_PORT = 7000, 7001
 DISK_BYTES = 32 * MiB
 # A kernel that gives its TSC up just as a vCPU comes online waits for that one for ever.
 KERNEL_LINE = "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 noreplace-smp tsc=reliable"
+# Debian 13's kernel would use a DIMM as soon as it is plugged in, and then not give it back.
+KERNEL_LINE += " memhp_default_state=offline"
 
 
 def best_accelerator(site):

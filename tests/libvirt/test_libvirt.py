@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import suites
 import support.libvirt.basics
 from libvirt import NATIVE, Cloud, LoadedDomain, Move, VirshError, chaos, demo
 from qemu import Client
@@ -215,6 +216,7 @@ def test_nobody_but_the_operator_can_make_memory_travel_in_the_clear(cloud, host
     domain.audit()
 
 
+@pytest.mark.skipif(suites.OWN.libvirt > 9, reason="this libvirt gives QEMU /dev/userfaultfd")
 def test_a_fallback_that_qemu_cannot_make_with_postcopy_says_so(cloud, hosts):
     if Path("/proc/sys/vm/unprivileged_userfaultfd").read_text().strip() != "0":
         pytest.skip("QEMU's own postcopy works on this machine")

@@ -1,6 +1,7 @@
 """Domains and orders that work with QEMU's own migration."""
 
 import pytest
+import suites
 import support.libvirt.basics
 from libvirt import Move
 from rig import wait_until
@@ -18,6 +19,7 @@ def await_attach(host):
     wait_until(lambda: "(libvirt)" in host.agent.cli("list", "--vms").stdout, "QEMU to attach")
 
 
+@pytest.mark.skipif(suites.OWN.qemu != "7.2", reason="this QEMU starts no such domain")
 def test_a_domain_that_is_no_whole_number_of_huge_pages_moves(cloud):
     alpha, beta = cloud.hosts("alpha", "beta")
     domain = firmware_only(cloud, mib=65)

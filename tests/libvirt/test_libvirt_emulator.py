@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -193,8 +194,9 @@ def test_libvirt_notices_when_the_link_names_another_qemu(cloud, change):
 
     for folder in ("lib", "share"):
         (cloud.storage / folder).symlink_to(f"/usr/{folder}")
-    assert "pc-i440fx-7.2" in newest()
-    newer.write_bytes(Path(NATIVE).read_bytes().replace(b"pc-i440fx-7.2", b"pc-i440fx-7.9"))
+    own = re.search("<machine>(pc-i440fx-[0-9.]+)</machine>", newest())[1]
+    other = own[:-1] + "9"
+    newer.write_bytes(Path(NATIVE).read_bytes().replace(own.encode(), other.encode()))
     newer.chmod(0o755)
 
     def make_change():
@@ -216,7 +218,7 @@ def test_libvirt_notices_when_the_link_names_another_qemu(cloud, change):
             make_change()
             systemd.signal(signal.SIGCONT)
             wait_until(lambda: emulator.stat().st_ctime_ns != before, "the package to notice")
-    assert "<machine>pc-i440fx-7.9</machine>" in newest()
+    assert f"<machine>{other}</machine>" in newest()
 
 
 def test_so_it_does_of_a_link_further_on_the_way(cloud):
