@@ -11,6 +11,7 @@ import fcntl
 import json
 import mmap
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -21,6 +22,7 @@ _LOCK = Path("/run/lock/pageferry-hugepages.lock")
 _LEDGER = Path("/run/lock/pageferry-hugepages.json")
 # Ordinary memory that growing a pool must leave.
 _HEADROOM = 2 * GiB
+_PATIENCE_S = 150
 
 _MAP_HUGETLB, _MAP_HUGE_SHIFT, _MADV_POPULATE_WRITE = 0x40000, 26, 23
 
@@ -121,17 +123,32 @@ def _ledger():
             draft.replace(_LEDGER)
 
 
-def claim(page_bytes, pages):
-    """Sets pages aside for this process. Returns False if they cannot be had."""
-    try:
-        with _ledger() as entries:
-            pool = Pool(page_bytes)
-            lacking = max(0, pages - max(0, pool.unused() - _claimed(entries, page_bytes)))
-            if lacking and not pool.grow(lacking):
-                return False
-            owner = identity(os.getpid())
+def _try_to_claim(page_bytes, pages, may_grow):
+    """Returns None if the pages can be had once other processes have given the stock back."""
+    with _ledger() as entries:
+        pool, owner = Pool(page_bytes), identity(os.getpid())
+        lacking = max(0, pages - max(0, pool.unused() - _claimed(entries, page_bytes)))
+        if not lacking or may_grow and pool.grow(lacking):
             entries.append(dict(owner=owner, page_bytes=page_bytes, pages=pages, added=lacking))
             return True
+        alike = [entry for entry in entries if entry["page_bytes"] == page_bytes]
+        stocked = sum(entry["added"] for entry in alike if entry.get("is_stock"))
+        is_in_use = any(entry["pages"] and entry["owner"] != owner for entry in alike)
+        return None if is_in_use and pages <= stocked else False
+
+
+def claim(page_bytes, pages):
+    """Sets pages aside for this process. Returns False if they cannot be had.
+
+    Where memory is too fragmented for more, it waits for others to be done with the stock.
+    """
+    try:
+        answer = _try_to_claim(page_bytes, pages, may_grow=True)
+        deadline = time.monotonic() + _PATIENCE_S
+        while answer is None and time.monotonic() < deadline:
+            time.sleep(0.2)
+            answer = _try_to_claim(page_bytes, pages, may_grow=False)
+        return bool(answer)
     except OSError:
         return False
 

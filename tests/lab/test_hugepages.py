@@ -45,6 +45,20 @@ def test_a_claim_that_cannot_be_met_in_full_takes_nothing():
     assert FakePool.pages == 10
 
 
+def test_a_claim_waits_for_stock_that_another_holds_if_the_pool_cannot_grow(monkeypatch, tmp_path):
+    monkeypatch.setattr(FakePool, "limit", 10)
+    other = dict(owner=procfs.identity(os.getppid()), page_bytes=2 * MiB)
+    stock = other | dict(pages=0, added=10, is_stock=True)
+    (tmp_path / "ledger").write_text(json.dumps([stock, other | dict(pages=8, added=0)]))
+    assert not hugepages.claim(2 * MiB, 11)
+
+    def give_back(seconds):
+        (tmp_path / "ledger").write_text(json.dumps([stock]))
+
+    monkeypatch.setattr("time.sleep", give_back)
+    assert hugepages.claim(2 * MiB, 8)
+
+
 def test_the_claims_of_the_dead_are_given_back_and_those_of_the_living_are_not(tmp_path):
     claims = [
         dict(owner=owner, page_bytes=2 * MiB, pages=added, added=added)
