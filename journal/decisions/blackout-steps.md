@@ -17,7 +17,7 @@ None arrives before it left, so each bounds the clocks' offset from one side, an
 round trip, and keeps the steps in their order.
 
 The VMM times its own callbacks, on the clock that it shares with its agent. That tells a slow callback from a VMM that was busy or stopped. A VM outlives
-upgrades, and both ends of [its socket](../../docs/vmm.md#the-socket) refuse what they do not know. So the times are a message of their own, which the agent
+upgrades, and both ends of [its socket](../../docs/formats.md#the-socket) refuse what they do not know. So the times are a message of their own, which the agent
 asks for: an older library refuses, and an older agent does not ask.
 
 ## Real moves

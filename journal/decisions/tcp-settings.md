@@ -72,7 +72,7 @@ So a slow link or a loopback gets none. Sending precopy's first blocks there wou
 under the urgent mark.
 
 ## With grants
-The table in [docs/network.md](../../docs/network.md#what-each-kind-costs) is with grants as they were first built. No quiet machine of 32 cores could be had,
+The table in [docs/network.md](../../docs/network.md) is with grants as they were first built. No quiet machine of 32 cores could be had,
 so it is at 10 Gbit, on three VMs of 8 cores, of which the link took three. Their hosts held them up at times. Of 42 runs, the table has the 19 in which the link was under
 100 µs late at p99, which is one to five for each figure. In the others it was up to 7.7 ms late, and the p99 on a clean link reached 14 ms with either congestion control.
 

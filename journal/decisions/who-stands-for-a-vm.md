@@ -7,7 +7,7 @@ start the real `db1`, with its disks, on the liar's memory. `tests/security/test
 
 **Options.** A secret for each VM or move, or the kernel's word on the process that connected.
 
-**Choice.** The kernel's word, by [one rule](../../docs/vmm.md#trust) for both ends. A secret would have to pass through libvirt, systemd
+**Choice.** The kernel's word, by [one rule](../../docs/security.md#who-may-stand-for-a-vm) for both ends. A secret would have to pass through libvirt, systemd
 and a command line unseen, and be known again after the agent restarts.
 
 ## Under libvirt

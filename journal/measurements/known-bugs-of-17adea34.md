@@ -41,7 +41,7 @@ What is *listed*, and what is left of one that is *partly mended*, is in [the kn
 | `check` misses that Nova's cores have changed | Listed | [adopting a host](../decisions/adopting-a-host.md) |
 | Memory that a move takes is not reserved or charged | Listed | [preallocated memory arrives thin](../bugs/libvirt/preallocated-memory-arrives-thin.md), [suspicions on security](suspicions-on-security.md) |
 | An expired certificate or a stepped clock freezes a cut postcopy | Partly mended | [expired certificate froze a postcopy](../bugs/transfer/expired-certificate-froze-a-postcopy.md). Left: an agent that restarts |
-| A kept domain is brought back on the wrong disks | Listed | [the guide](../../docs/libvirt.md#when-both-qemus-have-died). Not attempted |
+| A kept domain is brought back on the wrong disks | Listed | [the guide](../../docs/runbook.md#trying-again). Not attempted |
 | A short postcopy leaves Nova's instance in `ERROR` | Listed | [asking nova for postcopy](../decisions/asking-nova-for-postcopy.md). The race is Nova's |
 
 ## Wrong answers
@@ -69,10 +69,10 @@ What is *listed*, and what is left of one that is *partly mended*, is in [the kn
 ## Security
 | what was known | verdict | where |
 | --- | --- | --- |
-| A hostile host of the CA reads, takes or doubles VMs | Not defended | [the threat model](../../docs/threat-model.md#not-defended). The default is now safe: [no sources meant any host](../bugs/security/no-sources-meant-any-host.md) |
-| Under libvirt, memory and disks travel in the clear | Not defended | [the threat model](../../docs/threat-model.md#not-defended). Memory no longer does unasked: [cleartext for what is unsupported](../bugs/security/cleartext-for-what-is-unsupported.md) |
-| One tenant's VMM reaches another's VM | Not defended | [the threat model](../../docs/threat-model.md#not-defended) |
-| Floods of the planner and of metrics, and other lesser holes | Not defended | [the threat model](../../docs/threat-model.md#not-defended) |
+| A hostile host of the CA reads, takes or doubles VMs | Not defended | [the threat model](../../docs/security.md#not-defended). The default is now safe: [no sources meant any host](../bugs/security/no-sources-meant-any-host.md) |
+| Under libvirt, memory and disks travel in the clear | Not defended | [the threat model](../../docs/security.md#not-defended). Memory no longer does unasked: [cleartext for what is unsupported](../bugs/security/cleartext-for-what-is-unsupported.md) |
+| One tenant's VMM reaches another's VM | Not defended | [the threat model](../../docs/security.md#not-defended) |
+| Floods of the planner and of metrics, and other lesser holes | Not defended | [the threat model](../../docs/security.md#not-defended) |
 | A VMM delays others' faults through its ledger | Partly mended | [holes in a ledger delay others](../bugs/security/holes-in-a-ledger-delay-others.md). Left: while an agent restarts |
 | A local user keeps a host from its reboot | Listed | [local user blocks a reboot](../bugs/security/local-user-blocks-a-reboot.md) |
 | A hostile host puts off another's reboot | Partly mended | [hostile host puts off a reboot](../bugs/security/hostile-host-puts-off-a-reboot.md). Left: a minute for each move |

@@ -39,5 +39,5 @@ The *pause* lasts from the last vCPU's leaving the guest until the first enters 
 - The storm's guest, with 64 vCPUs under KVM, QEMU 10 and libvirt 11, made 100 moves in 131 tries, at aef137ca. Within 30 ms of each stop came an abort, the death of either agent, a reset of all connections, or nothing.
   After each try the guest checked every byte, and it never ran twice. [The script](pause-under-qemu-shuttle.patch) is no part of the lab. Its first run stopped at move 13 for a mistake of its own: it took a virsh that failed after the handover to mean that the VM had stayed.
 - `./dev chaos libvirt --vcpus 16` runs Linux under TCG, so it does not reach the shared rounds. It made **57 of its 100 moves**, at aef137ca, with no wrong byte, second run or loss, and two failures:
-  - A move with `--suspend` whose source's libvirtd was killed left both copies paused, [as the guide says](../../docs/libvirt.md#paused-domains). The referee should then have chosen one, but was looking for an older text of the destination's wait. That is mended.
+  - A move with `--suspend` whose source's libvirtd was killed left both copies paused, [as the guide says](../../src/vmm/libvirt/README.md#paused-domains). The referee should then have chosen one, but was looking for an older text of the destination's wait. That is mended.
   - At a load of 300 on 32 cores, QEMU's own live snapshot had not converged after 1,156 passes, and the lab gave up on the whole run.

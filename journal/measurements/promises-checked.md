@@ -6,7 +6,7 @@
 [four recorded histories](../../lab/histories/README.md) on fresh seeds and held the records against that list. They cover 59 promises. The other 33 have only the project's own tests.
 
 **Result.** No history's usual draws have shown a wrong byte, or a VM that ran twice. Aimed ones did, from 95c73a8 to 5289c84: random faults
-seldom meet the worst bugs. So "held" says only that these runs showed no breach. [The known issues](../../README.md#known-issues) are breaches too, whatever the tables say.
+seldom meet the worst bugs. So "held" says only that these runs showed no breach. [The known issues](../../docs/known-issues.md) are breaches too, whatever the tables say.
 
 ## Where it stands
 On 39a1e39 all four ran for ten minutes and the aimed draws for seven, once each, on sixteen cores of a crowded machine.
@@ -63,7 +63,7 @@ All four ran for ten minutes and the aimed draws for seven, once each, sharing e
 | 719931294; 904594214 | agents, `widows`; `unseen` | 225; 106 | none |
 | 525757928 | libvirt, `--aimed` | 10 | none |
 
-That does not clear [the known issues](../../README.md#known-issues). The two breaches of P40 in the check before are still open: 1345d45 mends neither, and these draws did not meet them.
+That does not clear [the known issues](../../docs/known-issues.md). The two breaches of P40 in the check before are still open: 1345d45 mends neither, and these draws did not meet them.
 
 **Not drawn:** a whole reboot, a loss during a rollout, shortages, upgrades and hostile users.
 

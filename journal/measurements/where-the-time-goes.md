@@ -11,6 +11,29 @@ All ran on one machine of 32 cores. Separate machines were not borrowed for this
 **The method.** `./dev bench FILE --report` has the guest's own times, each agent's CPU time, and what `pageferry explain` measured of the link
 and of the ten slowest faults. The fleet's figures come from the hosts' records of `./dev bench fleet --keep-logs`, in hours of the fleet's own time.
 
+## After resting bulk, long frames in precopy and cheaper pieces: 2651f590
+In turn with b1b81e6d, three times each, on the same kind of machine and with the same two ciphers as below. Every run was right in every byte, and a star marks a void run.
+Rows that name a commit ran on that one, shortly before it was merged. The fleet was not run again.
+
+| job | b1b81e6d | 2651f590 | limit | typical; slowest | where the time goes, and what stands in the way |
+| --- | --- | --- | --- | --- | --- |
+| thin-storm, p99 ms | 143\*, 28.4, 32.9 | 3.92, 4.38, 4.48 | 3.8 | 2.8; 6.5, 8.5, 10.3 | The link is busy for 70 to 83% of the storm |
+| small-page-storm, p99 ms | 121\*, 19.0, 17.5 | 4.20, 3.55, 3.25 | 3.6 for a bare server | 1.9; 8.6, 7.6, 8.5 | In a traced run the slowest 2% spent 0.4 ms until heard, 0.6 until sent, 0.6 on the way, 1.2 unread and 0.4 being placed |
+| crowded-corner, p99 ms | 233\*, 21.8, 24.9 | 8.67\*, **5.35**, 3.17 | | 1.8; 12.8\*, 9.6, 10.6 | Likewise: frames lie unread at the destination for 1.3 to 1.7 ms. The run of 5.35 was not traced |
+| full-size-rows, near 03111960 | | p99 **11.5**\* of 530, **6.7** of 598, and no fault; pause 47\*, 42, **51** ms | 1.6 ms | 1.7; 8.4 | [The last pass](../decisions/the-last-storms.md) is as long as the pause may be, so it ends in either |
+| crowd, at 4c18672f | | p99 **58.9**\*, **47.6** | 27 to 31 | 31; 122 | 38 of the slowest's 39 ms at the agent are the queue of other faults. That follows what the last pass leaves |
+| busy-2m, CPU s of both hosts, near ae975a23 | 114\*, 106, 101 | 79, 78, 72 | | p99 3.45, 3.39, 2.99 ms | [Copies, the cipher and the kernel's TCP](../decisions/long-frames-in-precopy.md) |
+| packet-busy-2m, p99 ms | 12.2\*, 3.59, 3.27\* | 5.05\*, 3.08, 3.21\* | 2.2 | 1.7; 9.9\*, 6.5, 5.2\* | |
+| packet-tenants, the tenants' Gbit | 13.5, 13.4, 13.6 | 13.8\*, 13.1, 13.1 | | p99 7.9\*, 6.7, 6.4 ms | Others keep the queue full |
+| packet-shallow, p99 ms | 13.1\*, 3.25, 3.95 | 4.64, 3.76, 3.36 | 2.2 | 1.7; 7.2, 7.6, 4.8 | 424, 0 and 727 packets were dropped, against 2,604\*, 0 and 29. Not traced |
+| packet-three-sources, p99 ms | 22.5\*, 5.17, 5.35 | 3.58, 3.32, 3.77 | 2.2 | 1.8; 5.4, 4.2, **23.7** | The run of 23.7 dropped 1,092 packets. Not traced |
+| fast-move-4-cores, total s | 10.6\*, 9.64, 8.13 | 4.89, 5.02, 5.35 | 2.1 on the wire | | Computing: the source's four cores are full |
+| fast-drain, total s, near bf1fb8ba | 8.32\*, 8.96, 8.24 | 5.71\*, 5.73, 5.25 | 2.0 | | Computing, on six cores that are full |
+| fast-1g, slowest fault, ms | | 105, 107, 114 | 86 | 101 | The source's eight cores are full: TLS, and waits for a core |
+
+One batch at 4c18672f had the scenarios that had not been timed since the shorter turns, twice each. The p99, in ms: outrun 9.68\* and 8.81, database-2m 5.97\* and 5.48, moving-hot-set 2.96 and 3.06,
+thin-and-thick 2.83 and 2.55. storm-reset's slowest faults took 7.6 and 9.8. Once each, two-tenants had 3.71, packet-storm 2.32, and lend-database-2m 4.39 with a slowest of 443.
+
 ## After shorter turns, an even spread and zeroing beside the pass: c8127a15
 In turn with b1b81e6d, on a quiet EPYC with VAES and no AVX-512. c8127a15 was built against ipsec-mb 2.0, and the release against Debian 12's 1.3, so the
 gains at 100 Gbit include the cipher's. The last three rows ran once, and without the release. Every run was right in every byte. A star marks a void run.

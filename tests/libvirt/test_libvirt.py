@@ -13,6 +13,7 @@ from libvirt import NATIVE, Cloud, LoadedDomain, Move, VirshError, chaos, demo
 from qemu import Client
 from rig import wait_until
 from rig.units import MiB
+from support.known import KnownIssue, the_known_issue
 from support.libvirt.basics import (
     A_MINUTE_MS,
     CRAWL,
@@ -36,6 +37,12 @@ def test_the_demo(capsys):
     assert "the balances agree" in capsys.readouterr().out
 
 
+@pytest.mark.xfail(
+    suites.OWN.libvirt > 9,
+    reason="the destination of an aborted move lacks the event of its shutdown",
+    raises=KnownIssue,
+    strict=True,
+)
 def test_libvirts_events_are_those_of_qemus_own_migration(rig):
     cloud = Cloud(rig, qemu_user="root")
     alpha, beta = hosts = cloud.hosts("alpha", "beta")
@@ -66,7 +73,8 @@ def test_libvirts_events_are_those_of_qemus_own_migration(rig):
 
     wait_until(have_ended, "the last events")
     assert ("lifecycle", " Suspended Post-copy") in events_of("ours")[1]
-    assert events_of("ours") == events_of("theirs")
+    with the_known_issue():
+        assert events_of("ours") == events_of("theirs")
 
 
 def test_libvirt_steers_the_job_and_postcopy_is_only_permitted(cloud, hosts):

@@ -15,7 +15,7 @@ Found by an independent tester, with no fault and no move. A domain was saved an
 | Their mtime or size | A rollback changes those as a run does |
 | To undo the cure | Old memory would then run on newer disks without a word, which corrupts them. This refusal loses nothing |
 
-None was built. [Remove the mark](../../../docs/fence.md#when-it-refuses) as you put the disks back. Without a directory, a disk that is moved back, or copied with its attributes, needs nothing.
+None was built. [Remove the mark](../../../docs/runbook.md#the-fence-refuses) as you put the disks back. Without a directory, a disk that is moved back, or copied with its attributes, needs nothing.
 The same tester's revert to a snapshot of a suspended domain could be told apart, and is cured.
 
 **Test.** `test_a_saved_domain_can_be_restored_again_on_its_disks_of_then` in [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py) is expected to fail.

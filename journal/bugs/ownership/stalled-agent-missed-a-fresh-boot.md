@@ -6,13 +6,13 @@ Found by an independent tester. The agent was stalled in the pause, its VMM died
 
 **Cause.** The new VMM's call lay unread, and another thread deals with those.
 
-**Fix.** Without a VMM, the handover waits until every VMM that holds [a lock](../../../docs/vmm.md#without-an-agent) on the host has attached, and the migration has been told of any namesake. The wait is 500 looks and not a time, which a second stall would use up.
+**Fix.** Without a VMM, the handover waits until every VMM that holds [a lock](../../../docs/ownership.md#the-boot-guard) on the host has attached, and the migration has been told of any namesake. The wait is 500 looks and not a time, which a second stall would use up.
 
 **Failed attempt.** An independent tester found two ways round the first fix. A VM that was already offered to a manager was handed over without the wait. And a VM that was booted and shut down again before a stalled keeper had attached left no trace, which is now in the source's record.
 
 **Not chosen.** Waiting for good. A lock names no VM and any user can take one, so that would let anybody keep the only copy paused.
 
-**Second fix.** That still missed a boot that was itself stalled for those 5 s, or began and ended while the agent was away. The source now posts [a notice of each move](../../../docs/vmm.md#without-an-agent), and the library leaves a note beside it before it boots a VM of that name. The source reads that before a handover and before a `retry`.
+**Second fix.** That still missed a boot that was itself stalled for those 5 s, or began and ended while the agent was away. The source now posts [a notice of each move](../../../docs/ownership.md#the-boot-guard), and the library leaves a note beside it before it boots a VM of that name. The source reads that before a handover and before a `retry`.
 A note ends the old copy, so no tenant may be able to forge one. A VMM that cannot write it, as in the packaged units, is refused until an agent answers.
 A manager has started its VM before it attaches, so that cannot be refused. libvirt's hook leaves the note instead. Unless that is [signed as this VM's](retry-missed-a-boot.md), the handover waits for an operator's word.
 

@@ -8,7 +8,7 @@ A tenant attached four VMs of different names, each with a file of 16 TiB that w
 
 **Cause.** [The bound of 64 TiB](one-vmm-attached-many-times.md) was shared by all users, and only a name had a smaller one. The 512 places, and the mappings that regions take, could be used up in the same way.
 
-**Fix.** The last of each is [kept for tenants that ask for little](../../../docs/vmm.md#trust). All the VMs of a user in `local.vm_owners` are one tenant, so more names gain it nothing.
+**Fix.** The last of each is [kept for tenants that ask for little](../../../docs/security.md#who-may-stand-for-a-vm). All the VMs of a user in `local.vm_owners` are one tenant, so more names gain it nothing.
 A VMM with a ledger is held to its tenant's bound too, since one with a manager can have a ledger for the asking. Dozens of hostile tenants together can still fill a host: any room is finite.
 
 **Wrong guess.** A bound for each user. All of libvirt's domains have one user, so two hostile ones would have shut out the rest.

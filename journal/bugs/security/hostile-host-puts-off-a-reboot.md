@@ -11,7 +11,7 @@ Suspected by the audit, by reading.
 **Fix.** A move that its destination has not seen for a minute, while that was reporting and knew all its VMMs, holds only its room. That also ends the wait for a move with a mistyped address.
 An earlier draft made an exception for all domains, which a liar defeats with one flag. Now only a domain with a claim is excepted. Any other is no worse off than one that libvirt sends unannounced.
 
-**What failed.** In a cell on virtual time, a liar that gave its VM another name every 35 s still kept the reboot off. So does one that reports a handover: at first those were passed over too, but an independent tester read that a rollout could then end over a VM that runs nowhere. Nor can any cure keep it from holding a rollout up, since [one report of a loss has to pause it](../../../docs/threat-model.md).
+**What failed.** In a cell on virtual time, a liar that gave its VM another name every 35 s still kept the reboot off. So does one that reports a handover: at first those were passed over too, but an independent tester read that a rollout could then end over a VM that runs nowhere. Nor can any cure keep it from holding a rollout up, since [one report of a loss has to pause it](../../../docs/security.md).
 
 **Why no planner can cure it.** The hostile host need not lie. While the other is in service, it can send it a real VM without precopy, and then hold that VM's memory back.
 Both hosts' reports are then those of an honest postcopy on a slow or cut link, whose destination must not be rebooted. Whatever a planner does about false reports, only an operator can tell these two apart.

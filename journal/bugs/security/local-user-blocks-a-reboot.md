@@ -8,7 +8,7 @@ Found by the audit.
 
 **Cause.** VMMs lock directories that everyone can open, and the kernel names no owner for a lock of this kind.
 
-**Fix.** Such a lock counts only while [a process lives that could be a VMM](../../../docs/vmm.md#without-an-agent). The agent has no privilege, so it goes by what anyone can read: users, groups and the names of threads. Every version of the library has had the thread that it looks for. Where it cannot see every process, or anyone may make a userfaultfd, it errs as before.
+**Fix.** Such a lock counts only while [a process lives that could be a VMM](../../../docs/ownership.md#the-boot-guard). The agent has no privilege, so it goes by what anyone can read: users, groups and the names of threads. Every version of the library has had the thread that it looks for. Where it cannot see every process, or anyone may make a userfaultfd, it errs as before.
 
 **Tests.** `test_a_local_user_cannot_keep_an_empty_host_from_rebooting`, [test_unattached_vmms.py](../../../tests/fleet/test_unattached_vmms.py), whose stranger copies a VMM's lock, thread and ledger exactly, and `CensusTest`.
 
