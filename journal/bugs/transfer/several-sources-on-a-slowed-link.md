@@ -1,6 +1,6 @@
 # Several sources on a link that has slowed down put too much bulk ahead of a fault
 
-**Fixed.** [The last section](#the-second-cause-is-cured) has the final cure. Up to "On today's code", the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
+**Partly fixed.** The megabytes are gone, and about one seed in 70,000 still exceeds the bound by a little: see [the last section](#the-second-cause-is-cured). Up to "On today's code", the figures are of 78979d0c, which also has [work that is held back](../../decisions/held-back-work.md); only the cure was taken from it.
 
 To prove the bound on bulk at 50 and 100 Gbit, we wrote a family of seeds, `fast`. A third of its runs have a source for each VM, and in a third the link drops to 25 Gbit.
 No older family has both. Of its first 100 seeds, 14, 23, 55 and 65 had 593 to 1,305 KiB ahead of a fault, over 50 ms after the drop. All four have both.
@@ -68,6 +68,9 @@ That is counted from the drop or the last source's joining, and must be under 50
 | Three tenths, behind a queue of 0.1 ms | 7.8 | 16.7 | 27, 30, 31 | 78.6 |
 
 Deeper cuts gain nothing in the tail, and would cost more where lateness is only a host's. A source that has the link to itself behaves as before.
+
+**What is left.** Of 4,000 more forced seeds, one broke the bound: 514 KiB for 512, at 64 ms after a drop from 50 Gbit. The queue had drained long before, and four sources were each probing a little over the true rate.
+The next longest had settled after 45 ms. That is about one in 70,000 of the family's own seeds. Smaller frames while a shared link is slowed would be the next thing to try.
 
 **The price.** Beside real tenants, each of several sources sends lone frames for six more rounds before it takes its set share: about 50 ms behind a queue of 1 ms, once.
 

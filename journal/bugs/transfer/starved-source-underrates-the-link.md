@@ -25,3 +25,16 @@ The first try never undid a cut whose round had carried much, as in seed 724. Th
 **Not tried.** Excusing late rounds for longer would delay finding every slow link that loses packets. Excusing them when reports come late would hide a slow link, whose frames take long to read.
 
 **Tests.** `Capacity.TakesACutBackWithinAFewRoundsOnlyWhereHostsStall`, `FlowTest.KeepsTheRateOfASlowerLinkThoughLostPacketsLetFramesOvertake`, and three seeds in [seeds.txt](../../../lab/seeds.txt).
+
+## A second cause: three lanes on one core
+After some 3,000 seeds had passed, seed 68837109 took 25 Gbit for 17.5. Its rounds carried a steady 14 Gbit, so this time the cuts were right for the path that was used.
+The model gives each connection to one of four cores of the destination's kernel, which carry 15 Gbit each. By that figure, the three usual bulk lanes had landed on the same core. A NIC that hashes flows onto its queues can do the same.
+The source slowed down until three lanes were enough, and so never had a reason to wake a fourth.
+
+**A wrong guess** was that a change of that hour, which wakes fewer lanes, had done it. The commit before it gave 14.9 Gbit, on the same three lanes.
+
+**Cure.** For a second after each cut, a bulk lane that has frames in flight wakes an idle lane that has none, in place of taking the next batch (`Sender::hands_bulk_on`).
+The seed now takes the link for 99.2%, and the lowest of 1,090 more was 94.0%. It costs more wakes on a link that is really slow, where cores are to spare. In a storm bulk still keeps to three lanes.
+It was not measured on real processes, and loopback has no such queues.
+
+**Tests.** `SenderTest.BulkSpreadsOverMoreLanesOnceTheLinkHasSeemedSlow`, and that seed.
