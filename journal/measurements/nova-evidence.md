@@ -60,8 +60,9 @@ The client of libvirt 9.0 thus loses the wake-up of the thread that owns the con
 A planner could wake the client by asking Nova for the instance's diagnostics. That was not built: the wait costs only time, on one old libvirt.
 
 ## Debian 13
-Only OpenStack itself was tried, since there were no packages of ours. Nova 31 and Neutron 26 came up on Open vSwitch in user space. An instance booted, QEMU's own mover moved it twice, and it still answered. The guide's commands made a credential.
-The newer client exits with 1 after reading commands from its input, and sends a fixed address under a wrong key, so the lab boots instances through the API.
+Nova 31 and Neutron 26 run on Open vSwitch in user space, with libvirt 11.3 and QEMU 10. The newer client exits with 1 after reading commands from its input, and sends a fixed address under a wrong key, so the lab boots instances through the API.
+
+The first demo there followed the guide, rebooted one host, and had pageferry complete four moves. Its rollout then paused, since [both of the pair had been sent to one host](../bugs/fleet/pair-moved-to-one-host-at-once.md).
 
 ## What the lab met in OpenStack
 | symptom | cause |
