@@ -84,6 +84,21 @@ Unmapping adds 0.4 to 0.9 to all but `pwrite`. That and `fallocate` take the fil
 The whole drain took 5.8 s with b1b81e6d and 4.3 s with zeroing beside the pass, in one run each. No lane dropped in either.
 The floor is about 5 µs for each small page, which is a third of the destination's time in that drain.
 
+A later profile found that half of these VMs [had only three lanes](../bugs/transfer/waiting-moves-kept-three-lanes.md). Before that was cured, the source's 30 CPU seconds were 12 for sealing and sending, 6 for reading, and 5 for the audits of VMs that had left.
+The destination's 26 were 9 for reading its sockets, and 7 for allocating small pages. On six cores, the lanes' work alone takes 3.5 s, against 2.0 on the wire.
+
+## A fault on 1 GiB
+fast-1g's faults all took alike, about 120 ms for 86 on the wire, and `explain` put the rest down to the source's TLS, sockets and cores. Seven lanes served the page, since the first urgent lane only listens, and bulk had the eighth core.
+While the open pages lack over 16 MiB each and nothing is on loan, the first lane now carries too, and bulk rests.
+
+| on a quiet Zen 3, in turn | slowest fault, ms | median |
+| --- | --- | --- |
+| Before | 125.0, 126.3, 128.5\* | 119 |
+| **Eight lanes, and no bulk** | 114.3, 99.6\*, 100.8 | 98 |
+
+A star marks a void run. The two were not timed apart. With all other changes, 2651f590 had 104.9, 106.6 and 114.0 ms. In the simulator, six other scenarios with such pages did not change.
+The aim of 91 ms is not met. What is left is inferred to be the lanes' breaks, which take a tenth of their time and keep the kernel from stopping realtime threads.
+
 ## Not tried
 - Allocating the small pages of a VM that has no holes while it waits for its turn. The destination had 1.5 cores to spare meanwhile, which would do half of that work. [small-pages-while-waiting.patch](small-pages-while-waiting.patch) is a draft that was never compiled.
 - Zero-copy sends. They would save up to an eighth of the source's time, but loopback copies anyway, so only a real NIC can show it.
