@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (138), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (69), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (27), [transfer](transfer/README.md) (58).
+By area: [fleet](fleet/README.md) (138), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (27), [transfer](transfer/README.md) (58).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.

@@ -72,7 +72,7 @@ The simulator gives thin-storm 3.8 to 3.9 ms either way. So they show no gain by
 ## Chaos at the peak
 `./dev chaos --peaks` cuts the urgent channel, and within 12 ms the lanes that its pages are sent again on. 40 of 42 episodes kept every promise, and 35 of 37 runs of its test on two crowded cores. Its test passed once each in the release build and under both sanitizers.
 The four others all fell into one minute in which some 260 busy threads had ten cores. The link's emulator has ordinary priority, and lanes heard nothing through it for 200 ms, again and again. Two moves then failed in precopy, before any fault
-had been injected, and their VMs stayed. Two completed only after the test had given up at 60 s, so their memory may not have been compared, and we did not keep their whole records. We take that for the lab's starvation, and have not reproduced it.
+had been injected, and their VMs stayed. Two completed only after the test had given up at 60 s, so their memory may not have been compared, and we did not keep their whole records. [Starving only the emulator](../measurements/promises-under-failure.md#the-four-failures-of-chaos---peaks) later gave both symptoms, with every move's memory identical.
 
 ## Faults that the source cannot account for
 Under ThreadSanitizer on crowded cores, `explain` lacked the source's part of some faults, and test_explain.py failed in 2 of 6 runs. The destination traced a frame of patches by its whole extent,

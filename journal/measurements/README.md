@@ -15,6 +15,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [suspicions](suspicions.md): what was suspected of QEMU, the library and the launcher by reading alone, and what came of it.
 - [suspicions-on-security](suspicions-on-security.md): the same for security, and for what is not defended.
 - [promises-checked](promises-checked.md): the saved list of promises, and what each check of them found.
+- [promises-under-failure](promises-under-failure.md): the check since b1b81e6d, with storms, turns, RBD, fallbacks and mixed releases, and every alarm's cause.
 - [narrowed-promises](narrowed-promises.md): where the documents promise less than the brief, and why.
 - [flaky-tests](flaky-tests.md): tests that failed now and then, and the bugs behind them.
 - [roofline](roofline.md): cycles a byte for each stage, beside the machine's limits and QEMU's multifd.

@@ -60,6 +60,7 @@
 | [A destination waits for ever for a `retry` on a source that has rebooted](rebooted-source-said-to-keep-a-vm.md) | fixed |
 | [A restarted agent listed no VM while one ran](restarted-agent-listed-no-vms.md) | fixed |
 | [A scrape from another machine was cut short](scrape-cut-short.md) | fixed |
+| [A second attempt's progress began below the first's, after a bad disk](second-attempt-began-below-the-first.md) | fixed |
 | [In a shutdown, a source called a move failed that then completed](shutdown-failed-a-running-move.md) | fixed |
 | [A stale move hid the VM's latest, and could be taken over beside it](stale-move-hid-the-latest.md) | fixed |
 | [A managed move whose VMM was only stalled was said to have ended](stalled-vmm-said-to-have-ended.md) | fixed |

@@ -13,5 +13,6 @@
 In chaos the link's emulator is an ordinary process, and the agents are realtime. So the likely cause is that the emulator got no core, and the link really was silent. That was not measured.
 The other explanation is that 128 lanes on two cores starve each other.
 
-**Next.** Play the seed with the agents' two cores full and the rest of the machine idle, and count the reconnects. Until then `--fast` is not part of the soak.
+With the rest of the machine idle, the seed kept every promise three times, in 11 or 12 s, and at most 16 lanes fell silent. So the lanes do not starve each other there.
+[Starving only the emulator](../../measurements/promises-under-failure.md#the-four-failures-of-chaos---peaks) gave both symptoms in `--peaks`. That was not tried with this seed, and `--fast` is not part of the soak.
 Its seeds 1 to 9 kept every promise, and so did 110. That one had failed once because its cores were taken away, and its agents could not start.
