@@ -18,6 +18,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [write-gate](write-gate.md): the bound on bulk is kept at each write, and when precopy may lead by more.
 - [vaes-without-avx512](vaes-without-avx512.md): calling ipsec-mb's VAES routines by name, since its own choice needs GFNI.
 - [cycles-at-a-hundred-gbit](cycles-at-a-hundred-gbit.md): where the data path's CPU time goes, and what did not pay.
+- [long-frames-in-precopy](long-frames-in-precopy.md): frames are small only where a fault can follow, which saves a quarter of the CPU time.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
@@ -61,6 +62,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [zeroing-gigantic-pages](zeroing-gigantic-pages.md): how allocating 1 GiB pages stalled other VMs.
 - [direct-path](direct-path.md): why faults keep one path through the source's core, with shorter turns and an even spread over the lanes.
 - [the-destination-in-a-storm](the-destination-in-a-storm.md): one thread for traps and requests, four turns at the lock for a frame, and who repeats a request.
+- [the-last-storms](the-last-storms.md): bulk rests in a burst of small pages, cheaper scattered blocks, and why crowd still misses.
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
@@ -109,6 +111,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
 - [vcpu-rounds](vcpu-rounds.md): all vCPUs at once, in place of QEMU's six rounds.
 - [many-disks](many-disks.md): asking the storage about all disks at once in the pause.
+- [pause-beside-bulk](pause-beside-bulk.md): why the pause grew with memory, and why a q35 machine loads slowly.
 - [qemus-mover-under-a-key](qemus-mover-under-a-key.md): QEMU's own migration is encrypted with a key from the agents.
 - [sharing-private-memory](sharing-private-memory.md): the emulator shares a domain's private memory, and what that costs.
 - [verdicts](verdicts.md): each VM has a verdict on how it would move.
