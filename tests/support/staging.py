@@ -6,7 +6,7 @@ from pathlib import Path
 from rig import RigError, wait_until
 from support import QUERIES, assert_moved, assert_runs_on, spec
 from support.relay import Relay, all_but, final_memory, nothing
-from support.wire import Borrow, Chunk, Stage, StatePart
+from support.wire import Borrow, Chunk, Patches, Stage, StatePart
 
 STORM = dict(
     vcpus=64, pattern="distinct", record="4KiB", write_fraction=1, phase="after_switchover"
@@ -15,6 +15,9 @@ SMALL = spec("16MiB", "4KiB")
 # Over 50 vCPUs fault on different pages as soon as these two VMs resume.
 SMALL_STORM = spec("16MiB", "4KiB", (QUERIES, STORM))
 HUGE_STORM = spec("128MiB", "2MiB", (QUERIES, STORM), zero_fraction=0.8)
+
+# A VM that is mostly zeros may send all of its first pass as Patches.
+MEMORY = (Chunk, Patches)
 
 # In order. A migration stays at each until the test lets it go on.
 POINTS = {
@@ -57,14 +60,14 @@ class Staged:
     def _walk(self, passes):
         relay = self.relay
         relay.let_hear(source=Stage.PREPARING)
-        relay.hold(all_but(16, lambda frame: isinstance(frame, Chunk)))
+        relay.hold(all_but(16, lambda frame: isinstance(frame, MEMORY)))
         self.id = self.a.migrate(self.vm.name, relay, passes, self.vm.spec.get("lend_pages")).id
         wait_until(lambda: relay.destination_stage == Stage.COPYING, "the destination to be ready")
         yield "prepare"
 
         if passes:
             relay.let_hear(source=Stage.COPYING)
-            relay.wait_for_held(Chunk)
+            relay.wait_for_held(MEMORY)
             yield "precopy"
 
         self.leaving.hold("save")
