@@ -42,6 +42,17 @@ A neighbour's move, with no log at all, loses it 1.5 to 1.85 s. So the guest los
 A simulated VM that cannot converge then sent 1.53 times its size, where it had sent 1.21. Its writers were slowed from 131 to 44 Gbit from the first moment, so it took longer to find out that all memory was rewritten.
 The simulator started every scenario's log empty, while KVM's and the benchmark's start full. It now follows the scenario. Under a VMM whose log does start empty, that cost is real.
 
-## Not built: log only where it pays
-Where nearly every block of a stretch will be written again before the first pass ends, its traps buy nothing, and an early order would have to hash it anyway. Such stretches could be spared, as those that are set aside are.
-That needs the share of blocks that a stretch will have dirty, which the sampler's probes know only within a factor of 16. Collecting the first few windows a second time would measure it.
+## Tried: log only where it pays
+Where nearly every block of a stretch will be written again before the first pass ends, its traps buy nothing, and an early order would have to hash it anyway.
+The sampler cannot tell that, since KVM also marks blocks that were only read. [A prototype](log-from-the-start-sparing.patch), which is **not applied**, asks the log itself, inside QEMU's adapter.
+It has KVM trap an eighth of each stretch 4 GiB ahead of the first pass. If 40 of those 64 blocks are marked when the pass gets there, the rest is left untrapped until the next pass.
+
+| uniform-2m, two runs each in turn, beside a load of 80 on other cores | work lost, s | outage, s |
+| --- | --- | --- |
+| From the start | 3.0, 2.9 | 0.05, 0.10 |
+| The prototype | 2.9, 2.5 | 0.13, 0.09 |
+| Put off | 2.0, 4.5 | 0.33, 0.66 |
+
+Those runs show no gain beyond their noise. By arithmetic it is about a quarter of a second here: the first third of the pass has no evidence yet, and the last stretches take few traps anyway.
+And it cannot grow with the VM. An early order hashes in vain what was spared within the lead, so the lead has to stay short, and only memory that a guest covers within a second or two is ever spared.
+That is a few million blocks, whatever the VM's size. So the log stays on from the start, and this cost remains.

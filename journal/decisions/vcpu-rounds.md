@@ -60,6 +60,11 @@ One pause of 8 vCPUs took 293 ms, of which 272 passed between two of our command
 [The tests](../../tests/qemu/test_qemu_vcpu_rounds.py) record every call to KVM of 20 vCPUs, over two moves, and compare it with that of QEMU's own rounds: the calls, their order, and every register, MSR and APIC.
 They leave out the TSC, and two things that vary under QEMU's own rounds too: whether the processor calls x87 and SSE registers of zero in use, and the `MXCSR_MASK` that KVM then reads back. Bare ioctls show the second without QEMU.
 
+[Another test](../../tests/qemu/test_qemu_vcpu_walk.py) tries to break the rounds by running them. Ten vCPUs pass one interrupt round, each has a timer, and each counts in a register and in memory.
+Some spin, some halt, some were plugged and some are never started. A longer form drew 60 steps for each of 18 walks, nearly all on QEMU 7.2: moves of running, paused and just reset guests, cancels and deaths of the destination after the load,
+`savevm` and `loadvm`, and plugs and unplugs, with and without a split irqchip, while another monitor had the vCPUs of both QEMUs do work. QEMU 10 had the shorter walks of the test, 50 times on four cores. Nothing was lost, and no QEMU hung or fell back.
+This KVM refuses Hyper-V's features, so those stay untried. So does ThreadSanitizer inside QEMU, whose own locks it cannot see.
+
 ## Wrong guesses
 - **That 7.2 would behave as 10.0.** Its load asks each vCPU to flush TCG's TLB, also under KVM. That woke them all, so each APIC went QEMU's way, rightly and slowly. A test that makes two vCPUs meet found it.
 - **That spinning was noise,** as it had been in the prototype. Here the vCPUs took 10 ms to hand each other the big lock as they stopped.
@@ -71,6 +76,20 @@ Of 50 ms with 255 vCPUs: 5 for QEMU's set-up and libvirt's turn, 5 to write the 
 
 Streaming would hide the writing and carrying behind the parse, and so gain about 10 ms with 255 vCPUs, 3 with 64 and nothing with 8 (inferred). But the destination checks the disks and the fence by the whole state before it loads any,
 and the source keeps the whole state before any leaves, so that the VM outlives its QEMU. Both would have to be undone, along with a new call, message and frame. So only the APICs overlap the parse.
+
+A profile on a Xeon, whose larger registers make the state larger, shows what streaming could hide. One pause of 75 ms, with 255 vCPUs, had these between the registers' being read and the start of the parse:
+
+| ms | |
+| --- | --- |
+| 8.1 | QEMU writes the state |
+| 2.8 | We looked for SATA controllers among all of QEMU's objects. The walk now leaves the vCPUs out |
+| 5.3 | About six copies into fresh memory at the source: the adapter's, the library's, the ledger's and the agent's |
+| 2.6 | The link |
+| 7.3 | About four more copies at the destination |
+| 6.5 | Two of QEMU's monitor commands, which take under 1 ms each on idle cores |
+
+So the copies cost more than the writing, and most of their few samples were of allocating and freeing pages. Buffers that are touched before the pause would save about 8 ms there (inferred), and undo no order that keeps a VM safe.
+They lie in the code of the adapter, the library and the agent, and are the next step, before any streaming. Neither is built.
 
 [The pause against QEMU's own](../measurements/pause-under-qemu.md) has the runs on a quiet machine.
 

@@ -28,12 +28,28 @@ The *pause* lasts from the last vCPU's leaving the guest until the first enters 
 
 - **Most of QEMU's runs are void,** so by the benchmark's own rule the rows of 7.2 are not shown, and those of 10.0 without disks rest on one run of QEMU's each. Those single runs give 0.33, 0.34 and 0.35.
   Their reasons were not kept. On a busier machine, every void run of QEMU's was for the link's emulator being late, by 0.3 to 0.6 ms at p99. That rule guards the timing of faults, and so much lateness cannot move a pause of 50 ms or more by much.
-- **The miss at 12 GiB has no known cause yet.** It is not the hashing of the whole VM, which is gone. Its steps were not kept, so take those first: in the lab the source's agent shares its cores with the destination's QEMU.
+- **The miss at 12 GiB** was bulk at realtime priority, which took cores from the load. It [has since been cured](../decisions/pause-beside-bulk.md).
 - **With 8 vCPUs, QEMU's pause is mostly memory.** On another machine 18.5 ms of its 34 passed before it read the registers, in which it sends its last pages. Without that it would beat ours.
 - **The guest's TSC lost 0.0 ms** in every run of either mover. That says little: this KVM lets the TSC run through a pause. kvmclock was not measured.
   It is read at the save and set at the start, as in QEMU's own migration, so it loses the steps from `carry` to `handover`. With 255 vCPUs those were 38 to 46 ms against QEMU's 124.
   With 8 they were 15 to 17 against 12 to 13, so there the guest's clock loses about 4 ms **more** than under QEMU (both inferred from the steps, on a busy machine).
 - **PostgreSQL's longest gap is not shown.** `./dev bench libvirt --postgresql` has run only at a load of 140: 688 and 560 ms, against QEMU's 336 and 655. Its guest runs under TCG here, where none of the cures for vCPUs applies.
+
+## After those cures
+The same commands ran on a quiet VM of 32 cores, three times each in turn, with the changes of [pause-beside-bulk](../decisions/pause-beside-bulk.md). All of QEMU's runs of the storm were void, for a late emulator of the link.
+
+| QEMU 10, ms | pageferry | QEMU's own | ratio of medians | must |
+| --- | --- | --- | --- | --- |
+| The pause, 255 vCPUs, 2 GiB | 49.0, 53.5, 55.5\* | 189\*, 192\*, 224\* | 0.28 | 0.5 |
+| The same at 12 GiB | 65.6\*, 56.7, 60.7\* | | **1.13** of our own at 2 GiB | 1.3 |
+| The pause, 8 vCPUs | 25.7, 25.1, 24.5\* | 23.9\*, 61.1\*, 54.1\* | 0.46 | 1.0 |
+| What kvmclock lost, 255 vCPUs | 10.1, 8.9, 14.3\* | 89.5\*, 99.1\*, 113\* | **0.10** | 1.0 |
+| The same with 8 | 4.4, 3.6, 4.7\* | 12.9\*, 12.2\*, 11.8\* | **0.36** | 1.0 |
+| PostgreSQL's longest gap: medians of three batches of seven moves | 183, 213, 253 | 202, 188, 186 | **1.16, a miss**: 220 against 190, of all 21 | 1.0 |
+| The worst of each batch | 236, 270, 288 | 212, 236, 266 | | |
+
+With 64 raw disks and 500 µs added to each call, one pair on a loaded machine had 787 against 573, before these cures. That is 1.37, where an earlier pair had 1.56, so the limit of 1.5 is not shown either way.
+About 480 ms of both is QEMU's own letting go of the disks and taking them, one after another, under its big lock. RBD was not timed again.
 
 ## Under faults
 - The storm's guest, with 64 vCPUs under KVM, QEMU 10 and libvirt 11, made 100 moves in 131 tries, at aef137ca. Within 30 ms of each stop came an abort, the death of either agent, a reset of all connections, or nothing.
@@ -41,3 +57,4 @@ The *pause* lasts from the last vCPU's leaving the guest until the first enters 
 - `./dev chaos libvirt --vcpus 16` runs Linux under TCG, so it does not reach the shared rounds. It made **57 of its 100 moves**, at aef137ca, with no wrong byte, second run or loss, and two failures:
   - A move with `--suspend` whose source's libvirtd was killed left both copies paused, [as the guide says](../../src/vmm/libvirt/README.md#paused-domains). The referee should then have chosen one, but was looking for an older text of the destination's wait. That is mended.
   - At a load of 300 on 32 cores, QEMU's own live snapshot had not converged after 1,156 passes, and the lab gave up on the whole run.
+- At 4c18672f, the same command with `--seed 64` made **all 100 moves** in 142 tries with no failure, at loads of 100 to 500. That is before the cures above.
