@@ -159,6 +159,10 @@ class Patches(NamedTuple):
     size: int
     updates: bytes
 
+    def pieces(self):
+        """The chunk and the blocks of each."""
+        return [update[:2] for update in struct.iter_unpack("<4Q", self.updates)]
+
 
 class Mismatch(NamedTuple):
     sequence: int

@@ -19,7 +19,7 @@ from support import (
 )
 from support.relay import final_memory
 from support.staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
-from support.wire import ALL_BLOCKS, Borrow, Chunk, Prefetch, Request
+from support.wire import ALL_BLOCKS, Borrow, CleanRange, Patches, Prefetch, Request
 
 FLAT_OUT = dict(vcpus=4, record="8KiB", write_fraction=0.5, phase="after_switchover")
 LENT = spec("16MiB", groups=(QUERIES, {**STORM, "vcpus": 8}), lend_pages=True)
@@ -40,14 +40,24 @@ def staged(rig, a, b, vm_spec=LENT, **options):
     return migration
 
 
+def brings_more_than(blocks, frame):
+    """Of any one chunk. Loans that share a batch travel as Patches, and count each by itself."""
+    if not final_memory(frame):
+        return False
+    if isinstance(frame, CleanRange):
+        return True
+    pieces = frame.pieces() if isinstance(frame, Patches) else [(frame.chunk, frame.blocks)]
+    return any(mask.bit_count() > blocks for _, mask in pieces)
+
+
 def bulk(frame):
     """Held back, this keeps pages from becoming whole while the urgent lanes bring blocks."""
-    return final_memory(frame) and (not isinstance(frame, Chunk) or frame.blocks == ALL_BLOCKS)
+    return brings_more_than(ALL_BLOCKS.bit_count() - 1, frame)
 
 
 def all_but_loans(frame):
     """The rest of a chunk that has lent a little is held too, or its page could become whole."""
-    return bulk(frame) or (final_memory(frame) and frame.blocks.bit_count() > 32)
+    return brings_more_than(32, frame)
 
 
 def run_on_lent_pages(migration, held=bulk):
