@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (138), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (27), [transfer](transfer/README.md) (58).
+By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (28), [transfer](transfer/README.md) (59).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -56,3 +56,4 @@ By area: [fleet](fleet/README.md) (138), [libvirt](libvirt/README.md) (67), [own
 - [On real processes a fault can find more bulk ahead of it than the bound](transfer/bulk-ahead-on-real-processes.md): partly fixed.
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](transfer/long-path-loses-its-lanes.md): partly fixed.
+- [Several sources on a link that has slowed down put too much bulk ahead of a fault](transfer/several-sources-on-a-slowed-link.md): partly fixed.

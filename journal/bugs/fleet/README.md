@@ -96,6 +96,7 @@
 | [`uncordon --forget` succeeded under a planner that cannot forget](older-planner-did-not-forget.md) | fixed |
 | [One host could lock every host out of its cell](one-host-locks-a-cell-out.md) | fixed |
 | [`cordon` went to a host's former cell](order-goes-to-a-former-cell.md) | fixed |
+| [Both of an anti-affinity pair were sent to one host at once](pair-moved-to-one-host-at-once.md) | fixed |
 | [A planner that reached etcd and no host kept its cell stopped](planner-cut-off-from-its-hosts.md) | fixed |
 | [No planner was elected after etcd was restored key by key](planner-key-without-a-lease.md) | fixed |
 | [The planner sent a host more VMs than it had memory for](planner-overfills-small-pages.md) | fixed |

@@ -18,6 +18,7 @@
 | [The lab's guest now and then hung as it booted](lab-guest-hung-as-it-booted.md) | fixed |
 | [The lab reserved too few huge pages for a domain's third copy](lab-lacked-pages-for-a-third-copy.md) | fixed |
 | [The test of the lending budget could let a page become whole](lending-test-let-a-page-through.md) | fixed |
+| [The simulator had stopped catching three kinds of bug](planted-bugs-left-their-seeds.md) | fixed |
 | [A test's planted delay fell on a copy that nobody waited for](planted-delay-on-a-second-copy.md) | fixed |
 | [The lab's proxy swapped two connections, and QEMU's own postcopy hung](proxy-reordered-connections.md) | fixed |
 | [ThreadSanitizer blamed a test for reading the text of a call's error](race-detector-blamed-grpcs-own-bytes.md) | fixed |

@@ -9,6 +9,7 @@
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
+| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
@@ -51,7 +52,6 @@
 | [A VM was handed to a tmpfs that had no room for it](room-counted-for-each-region.md) | fixed |
 | [Two VMs that just fit a tmpfs cannot arrive together](room-counted-twice-as-pages-arrive.md) | fixed |
 | [`--postcopy-after-precopy` could wait for ever](second-pass-not-told.md) | fixed |
-| [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | fixed |
 | [A cut that was shorter than `migration.peer_timeout` failed a move](short-cut-failed-a-move.md) | fixed |
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
 | [A chunk that took over 0.3 s on its lane never arrived](slow-chunk-never-arrives.md) | fixed |
@@ -62,3 +62,4 @@
 | [A starved source took the link for slower than it is](starved-source-underrates-the-link.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
+| [In a drain, moves that had waited for their turn used three lanes of eight](waiting-moves-kept-three-lanes.md) | fixed |
