@@ -189,5 +189,20 @@ With the common break, eight runs on the other machine had 31.5 to 36.0 Gbit, an
 - The excuse for a bulk lane that catches up, and the common break, have no test of their own.
 - Let every family and scenario of the simulator read many frames at a time. With that on, the seven families that aim at the link and at mishaps passed 5,840 fresh seeds.
 
+## After cuts among stalls were made short-lived
+These are single runs of a798030d, which has [that cure](../bugs/transfer/starved-source-underrates-the-link.md), with TLS. The first two had their cores to themselves on a busy machine, and are void for timing.
+
+| | Gbit while moving | cores | taken for slow | lanes reconnected | `explain` says "short of cores" |
+| --- | --- | --- | --- | --- | --- |
+| fast-move with 4 GiB, two cores for each agent | 22.6 | 1.9/1.6 | 0.02 s of 1.7 | 0 | yes |
+| fast-drain with 512 MiB each, two cores | 10.7 | 1.8/1.8 | never | 0 | for 8 of 10 VMs |
+| small-page-storm with 3 GiB, all on six cores that other work also filled | 0.4 | 0.3/0.5 | 1.4 s of 72, and for contended 62 s | 0 | no |
+
+So an agent with a few cores of its own fills them, and says so. The third run does not tell the agent from the lab: the emulator was starved too, and up to 423 ms late, so that path really held frames up.
+Two more attempts, at fast-drain on six shared cores, were stopped by their time limits before they ended.
+Two episodes of `./dev chaos --fast` from seed 7100, with 12 moves, kept every promise.
+
+`Capacity` still counts the time from a frame's turn to its first write as queue. If a starved source is ever shown to need more, have the lane report when it wrote.
+
 ## The code
 [short-of-cores.patch](short-of-cores.patch) has the receipts. It was written on an earlier form of the commit "Take no stalling host for a slow link", before the new fault path.
