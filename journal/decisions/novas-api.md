@@ -36,7 +36,7 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 | A page is full exactly if it has `servers_links`. The next has `marker=` the last id | `api/openstack/common.py`, `_get_collection_links` | Read and seen |
 | `OS-EXT-SRV-ATTR:instance_name` is libvirt's name, and `:host` is the service's host | Ref `servers.inc` | Seen |
 | `OS-EXT-STS:power_state` is 1 for running and 3 for paused | Ref `parameters.yaml` | 1 is seen, 3 recalled |
-| `GET /servers/ID` has `server_groups` from 2.71. `GET /os-server-groups/ID` has `policy` and `members`, and answers an administrator for any project | `api/openstack/compute/server_groups.py`; `policies/server_groups.py` | Read. The tests' stand-in has no recording of a group |
+| `GET /servers/ID` has `server_groups` from 2.71. `GET /os-server-groups/ID` has `policy` and `members`, and answers an administrator for any project | `api/openstack/compute/server_groups.py`; `policies/server_groups.py` | Read, and Nova 31 answered the planner in the demo. The tests' stand-in has no recording of a group |
 | `os-migrateLive` with `host: null` and `block_migration: "auto"` is for `ACTIVE` and `PAUSED` instances without a task. It sets the task before it answers 202, and schedules afterwards | Ref `servers-admin-action.inc`; `compute/api.py` | Read and seen |
 
 ## A migration's states

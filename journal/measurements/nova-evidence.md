@@ -64,6 +64,18 @@ Nova 31 and Neutron 26 run on Open vSwitch in user space, with libvirt 11.3 and 
 
 The first demo there followed the guide, rebooted one host, and had pageferry complete four moves. Its rollout then paused, since [both of the pair had been sent to one host](../bugs/fleet/pair-moved-to-one-host-at-once.md).
 
+With that cured, the demo passed from start to end in 13 minutes, at a load of 45 to 100: three hosts rebooted, five moves, none failed, and all 30,324 commits stored.
+The packages were built from 09badaf0, with the planner of 2651f590 put in.
+
+| the client's longest gap, ms | QEMU's own | pageferry |
+| --- | --- | --- |
+| Redis, in a guest that outruns the link | 1,091, 1,007 | 385 |
+| pgbench | 357, 302 | 398 |
+| One of the pair | 181, 179 | 216 |
+| The other | 125, 89 | 276, 261 |
+
+So here too, only the guest that outruns the link gains. The chaos made just three moves there, which killed the source's nova-compute at each moment. All passed, each with the guide's repair, and one of them had left the record at the source.
+
 ## What the lab met in OpenStack
 | symptom | cause |
 | --- | --- |
