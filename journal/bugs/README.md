@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (28), [transfer](transfer/README.md) (59).
+By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -50,6 +50,7 @@ By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [own
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [A hostile host can put off another's reboot](security/hostile-host-puts-off-a-reboot.md): partly fixed.
 - [Any local user could keep a host from being rebooted](security/local-user-blocks-a-reboot.md): partly fixed.
+- [The tests had never run on Debian 13](tests/debian-13-had-never-run-the-tests.md): partly fixed.
 - [The judges excused too much, and blamed wrongly](tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](tests/random-checks-missed-the-worst-bugs.md): partly fixed.
 - [One poisoned page killed the source's agent, and every agent after it](transfer/a-poisoned-page-killed-every-agent.md): partly fixed.

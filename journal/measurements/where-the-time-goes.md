@@ -31,6 +31,10 @@ Rows that name a commit ran on that one, shortly before it was merged. The fleet
 | fast-drain, total s, near bf1fb8ba | 8.32\*, 8.96, 8.24 | 5.71\*, 5.73, 5.25 | 2.0 | | Computing, on six cores that are full |
 | fast-1g, slowest fault, ms | | 105, 107, 114 | 86 | 101 | The source's eight cores are full: TLS, and waits for a core |
 
+e123ab7b then ran in turn with 4c18672f, since two void runs of crowd had medians of 43 and 47 ms. That was steal: its p99 was 45.6, 60.4 and 42.2 ms against 50.9\*, 44.3 and 56.6, with medians of 30 to 32 against 31 to 41.
+In the same batch full-size-rows had **7.95** ms of 221 faults, **10.6**\* of 2,350 and **7.18** of 33, with pauses of 42, 42 and 45 ms. So cheaper pieces brought its pause under 50 ms, and did not cure its p99.
+crowded-corner had 3.57, 4.06 and 3.63, and full-size once 3.21 of 22.
+
 One batch at 4c18672f had the scenarios that had not been timed since the shorter turns, twice each. The p99, in ms: outrun 9.68\* and 8.81, database-2m 5.97\* and 5.48, moving-hot-set 2.96 and 3.06,
 thin-and-thick 2.83 and 2.55. storm-reset's slowest faults took 7.6 and 9.8. Once each, two-tenants had 3.71, packet-storm 2.32, and lend-database-2m 4.39 with a slowest of 443.
 

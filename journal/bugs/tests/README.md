@@ -5,6 +5,7 @@
 | bug | state |
 | --- | --- |
 | [The trial of the packages once found a domain not running](package-trial-found-a-domain-not-running.md) | open |
+| [The tests had never run on Debian 13](debian-13-had-never-run-the-tests.md) | partly fixed |
 | [The judges excused too much, and blamed wrongly](judges-excused-too-much.md) | partly fixed |
 | [No random check troubled the fence, restarted a VMM or powered a guest off](random-checks-missed-the-worst-bugs.md) | partly fixed |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
