@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (87), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
+By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (89), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -12,6 +12,7 @@ By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [own
 - [Without a fence, an operator's false word runs a stale copy](ownership/false-word-is-believed.md): open.
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
+- [qemu-storage-daemon finishes a read after its queue has stopped](qemu/storage-daemon-writes-after-the-stop.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.

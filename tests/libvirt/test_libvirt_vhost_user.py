@@ -5,11 +5,11 @@ import re
 import subprocess
 
 import pytest
-from libvirt import Cloud, LoadedDomain
+from libvirt import Cloud, LoadedDomain, Move
 from libvirt.host import QEMU_UID
 from rig import wait_until
 from rig.process import Process
-from support.libvirt.basics import moved
+from support.libvirt.basics import CRAWL, moved
 from support.libvirt.kinds import VHOST_USER
 
 pytestmark = pytest.mark.heavy
@@ -41,9 +41,18 @@ def test_a_guest_reads_its_disk_through_qemu_storage_daemon_while_it_moves(rig):
     domain.template.write_text(text)
     domain.boot(alpha)
 
-    for source, destination, flags in (alpha, beta, []), (beta, alpha, ["--postcopy"]):
+    def await_reads():
         reads = domain.audit()["disk_reads"]
-        wait_until(lambda: domain.audit()["disk_reads"] > reads + 200, "reads of the disk")
+        wait_until(lambda: domain.audit()["disk_reads"] > reads + 200, "disk reads")
+
+    crawling = Move(domain, alpha, beta, *CRAWL)
+    crawling.await_progress()
+    await_reads()
+    alpha.virsh("domjobabort", domain.name)
+    crawling.fail()
+
+    for source, destination, flags in (alpha, beta, []), (beta, alpha, ["--postcopy"]):
+        await_reads()
         migration = moved(domain, source, destination, *flags).by_pageferry()
         status = json.loads(source.agent.cli("status", "db1", "--json").stdout)
         assert (migration.tracking, int(status["missed_blocks"])) == ("log", 0)

@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [qemu-storage-daemon finishes a read after its queue has stopped](storage-daemon-writes-after-the-stop.md) | open |
 | [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
 | [A domain whose config drive was made anew could never move](config-drive-made-anew.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
@@ -44,6 +45,7 @@
 | [A guest could make its QEMU grow without end](guest-events-piled-up.md) | fixed |
 | [A guest that went to sleep as the pause began was aborted or woken](guest-slept-as-the-pause-began.md) | fixed |
 | [On QEMU 10, a held reset had already reset the devices](held-reset-wiped-memory.md) | fixed |
+| [Gathering hints stopped a vhost-user queue, and could end the VM](hints-stopped-a-vhost-user-queue.md) | fixed |
 | [`hv-balloon` and four block drivers were not refused](hv-balloon-and-block-drivers.md) | fixed |
 | [Deleting an internal snapshot in a switchover aborted QEMU](internal-snapshot-in-a-switchover.md) | fixed |
 | [On a crowded host, KVM's clock pages were not fetched ahead](kvms-clock-pages-were-not-asked-for.md) | fixed |
