@@ -35,6 +35,17 @@ e123ab7b then ran in turn with 4c18672f, since two void runs of crowd had median
 In the same batch full-size-rows had **7.95** ms of 221 faults, **10.6**\* of 2,350 and **7.18** of 33, with pauses of 42, 42 and 45 ms. So cheaper pieces brought its pause under 50 ms, and did not cure its p99.
 crowded-corner had 3.57, 4.06 and 3.63, and full-size once 3.21 of 22.
 
+Four pairs of b1b81e6d and e123ab7b had no void run:
+
+| | b1b81e6d | e123ab7b | ratio of medians |
+| --- | --- | --- | --- |
+| busy-2m, CPU s | 106, 104, 104, 104 | 74, 70, 71, 69 | 0.68 |
+| busy-2m, p99 ms | 3.53, 3.39, 3.73, 3.94 | 3.27, 3.34, 3.50, 3.15 | |
+| fast-busy-2m, postcopy s | 5.18, 5.11, 5.44, 4.68 | 3.32, 3.53, 3.43, 3.46 | 1.49 |
+| fast-busy-2m, p99 ms | 8.55, 6.82, 10.0, 4.13 | 2.56, 3.03, 2.49, 2.55 | |
+| fast-drain, total s | 8.11, 7.96, 8.49, 7.57 | 4.96, 5.00, 5.40, 5.24 | 1.57 |
+| fast-drain, longest blackout, ms | 55, 70, 25, 46 | 35, 17, 13, 9 | |
+
 One batch at 4c18672f had the scenarios that had not been timed since the shorter turns, twice each. The p99, in ms: outrun 9.68\* and 8.81, database-2m 5.97\* and 5.48, moving-hot-set 2.96 and 3.06,
 thin-and-thick 2.83 and 2.55. storm-reset's slowest faults took 7.6 and 9.8. Once each, two-tenants had 3.71, packet-storm 2.32, and lend-database-2m 4.39 with a slowest of 443.
 
