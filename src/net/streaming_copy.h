@@ -17,7 +17,8 @@ enum class Warmth : uint8_t {
 
 // Copies past the caches. An ordinary store would first fetch each line that it then replaces, and
 // push out the buffers that are used next. Other cores see the bytes as after memcpy().
-inline void streaming_copy(std::span<const std::byte> from, std::byte* to) {
+// It keeps its own symbol, so that a profile counts it as a copy.
+[[gnu::noinline]] inline void streaming_copy(std::span<const std::byte> from, std::byte* to) {
   constexpr size_t kLineBytes = 64;
   size_t at = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kLineBytes);
   std::memcpy(to, from.data(), at);
