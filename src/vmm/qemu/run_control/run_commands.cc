@@ -47,7 +47,8 @@ Result<> RunCommands::install() {
       "stop", "hmp_stop",
       [](void* arguments, void* answer, QemuError** error) {
         if (installed->take_argument(arguments, kForSave)) {
-          if (installed->begins_save_by_a_stop()) installed->qmp_stop_(arguments, answer, error);
+          if (installed->begins_save_by_a_stop(error))
+            installed->qmp_stop_(arguments, answer, error);
           return;
         }
         if (installed->admits_stop()) return installed->qmp_stop_(arguments, answer, error);
@@ -124,11 +125,15 @@ bool RunCommands::admits_stop() {
   return true;
 }
 
-bool RunCommands::begins_save_by_a_stop() {
+bool RunCommands::begins_save_by_a_stop(QemuError** error) {
   gate_.expect_save();
   if (!is_in("running")) return false;
   was_stopped_ = false;  // A debugger may have started it since.
-  return gate_.puts_off_cont();
+  if (!gate_.puts_off_cont()) return false;
+  Result<> admitted = admit_save_ ? catching(admit_save_) : Result<>();
+  if (admitted) return true;
+  make_error_(error, __FILE__, __LINE__, "RunCommands", "%s", admitted.error().message.c_str());
+  return false;
 }
 
 bool RunCommands::admits_cont(bool unless_stopped, QemuError** error) {

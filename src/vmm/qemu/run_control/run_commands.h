@@ -34,6 +34,8 @@ class RunCommands {
   // Before QEMU starts. A `cont` that would start the VM fails as `admit` does, which has to wait
   // at the gate in its place.
   void ask_before_cont(std::function<Result<>()> admit) { admit_cont_ = std::move(admit); }
+  // A `stop` with kForSave fails as `admit` does, and the VM then runs on. This needs a BigLock.
+  void ask_before_stop_for_save(std::function<Result<>()> admit) { admit_save_ = std::move(admit); }
   // Before QEMU starts. It is called with the big lock, after each `device_add` or snapshot.
   void on_plug(std::function<void()> call) { on_plug_ = std::move(call); }
   // Call it on QEMU's main thread, before that serves a monitor.
@@ -66,7 +68,7 @@ class RunCommands {
   // Whether QEMU's own handler is to run.
   bool admits_cont(bool unless_stopped, QemuError** error);
   bool admits_stop();
-  bool begins_save_by_a_stop();
+  bool begins_save_by_a_stop(QemuError** error);
   Result<> regain_disks();
   // Whether the command had it.
   bool take_argument(void* arguments, const char* name) const;
@@ -96,6 +98,7 @@ class RunCommands {
 
   Gate& gate_;
   std::function<Result<>()> admit_cont_;
+  std::function<Result<>()> admit_save_;
   std::function<Result<>()> take_disks_;
   std::function<void()> on_plug_;
   std::optional<Commands> others_;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "vmm/qemu/inspect/devices.h"
+
+namespace pageferry::qemu {
+
+// A vhost-user backend should finish its requests before it lets QEMU stop a queue, and
+// qemu-storage-daemon does not. It writes guest memory after the last sync of the dirty log, and
+// then drops its other requests, so the guest's disk hangs. Waiting after the stop is therefore too
+// late. Whenever the VM stops, for either mover or for a user, this waits with the vCPUs paused and
+// the queues still running until those are empty. It lasts until QEMU exits.
+// See journal/bugs/qemu/storage-daemon-writes-after-the-stop.md.
+class VhostUserDisks {
+ public:
+  VhostUserDisks(const Exports& qemu, const Devices& devices) : qemu_(qemu), devices_(devices) {}
+
+  Result<> install();
+
+  // For a stop that can still be called off. Call it on QEMU's main thread, with the big lock,
+  // while the VM runs. On success the caller must stop the VM. On failure the VM runs on unharmed.
+  Result<> drain_before_stop();
+  // When the latest drain_before_stop() paused the vCPUs, if it did. Any thread may ask.
+  std::optional<Instant> paused_at() const;
+  // Fails while the VM is stopped with requests left in flight. Any thread may ask.
+  Result<> check_drained() const;
+
+ private:
+  struct VirtQueue;
+
+  // Those with a backend, and with rings that can be read.
+  std::vector<Object*> find_disks() const;
+  bool is_connected(Object* disk) const;
+  // Fails once no request has completed for `patience`. The vCPUs must be paused.
+  Result<> drain(const std::vector<Object*>& disks, Duration patience) const;
+  void handle_state_change(bool running);
+
+  const Exports& qemu_;
+  const Devices& devices_;
+  Linker link_;
+  void* (*on_change_)(void (*)(void* context, bool running, int state), void* context,
+                      int priority) = link_("qemu_add_vm_change_state_handler_prio");
+  void (*pause_vcpus_)() = link_("pause_all_vcpus");
+  void (*resume_vcpus_)() = link_("resume_all_vcpus");
+  Object* (*resolve_)(const char* path, bool* ambiguous) = link_("object_resolve_path");
+  char* (*text_of_)(Object*, const char* property, QemuError**) = link_("object_property_get_str");
+  bool (*flag_of_)(Object*, const char* property, QemuError**) = link_("object_property_get_bool");
+  int (*queue_count_)(Object* disk) = link_("virtio_get_num_queues");
+  VirtQueue* (*queue_of_)(Object* disk, int queue) = link_("virtio_get_queue");
+  void (*rewind_to_used_)(Object* disk, int queue) = link_("virtio_queue_restore_last_avail_idx");
+  unsigned (*position_of_)(Object* disk, int queue) = link_("virtio_queue_get_last_avail_idx");
+  int (*is_empty_)(VirtQueue*) = link_("virtio_queue_empty");
+  void (*kick_)(Object* disk, int queue) = link_("virtio_queue_notify");
+  void (*cancel_migration_)(QemuError**) = link_("qmp_migrate_cancel");
+
+  std::atomic<bool> stopped_busy_ = false;
+  std::atomic<Instant> paused_at_ = kNever;
+};
+
+}  // namespace pageferry::qemu
