@@ -362,3 +362,17 @@ def test_an_order_has_not_simply_failed_if_its_destination_has_the_domain_too(ri
     wait_until(lambda: beta.state("db1") == "paused (user)", "the second copy", every=0.1)
     assert alpha.state("db1").startswith("paused")
     assert outcome == "unknown"
+
+
+def test_a_domain_is_not_listed_once_libvirtd_has_forgotten_it_but_left_its_files(rig):
+    """libvirt 11.3 can leave them if an incoming QEMU dies just before its migration ends."""
+    (alpha,) = Cloud(rig).hosts("alpha")
+    alpha.signal_libvirtd(signal.SIGSTOP)
+    leave = "cd /run/libvirt/qemu; echo 999999 >db1.pid; touch db1.xml"
+    subprocess.run([*alpha.wrapper, "sh", "-c", leave], check=True)
+    assert len(alpha.agent.vms()) == 1  # Only libvirtd can say that the domain has ended.
+    alpha.signal_libvirtd(signal.SIGCONT)
+    wait_until(lambda: not alpha.agent.vms(), "the domain to go", every=0.1)
+    alpha.signal_libvirtd(signal.SIGSTOP)
+    assert not alpha.agent.vms()
+    alpha.signal_libvirtd(signal.SIGCONT)

@@ -178,10 +178,33 @@ Result<std::vector<std::string>> Domains::names() const {
   return names;
 }
 
+// libvirt 11.3 can forget a domain and keep its files, if an incoming QEMU dies just before the end
+// of its migration. The files count unless the QEMU has gone and libvirtd denies the domain.
+bool Domains::is_left_over(const std::string& name) {
+  std::error_code error;
+  const fs::file_time_type written = fs::last_write_time(run_dir_ / (name + ".xml"), error);
+  if (error || writer_of(run_dir_ / (name + ".pid")) != 0) return false;
+  if (left_over_.with([&](auto& all) { return all.contains(name) && all[name] == written; }))
+    return true;
+  if (now() < doubts_again_at_.load()) return false;
+  const Result<bool> is_known = ask_if_known(socket(), name);
+  if (!is_known) doubts_again_at_.store(now() + kRestAfterSilence);
+  if (is_known.value_or(true)) return false;
+  left_over_.with([&](auto& all) { all[name] = written; });
+  return true;
+}
+
 Result<std::vector<v1::Vm>> Domains::list() {
   const Known before = known_.load();
   Known found;
-  for (const std::string& name : PF_TRY(names())) found[name] = describe(name, before);
+  const std::vector<std::string> with_files = PF_TRY(names());
+  for (const std::string& name : with_files) {
+    if (!is_left_over(name)) found[name] = describe(name, before);
+  }
+  left_over_.with([&](auto& all) {
+    std::erase_if(all,
+                  [&](const auto& one) { return std::ranges::count(with_files, one.first) == 0; });
+  });
   std::vector<v1::Vm> domains;
   for (auto& [name, domain] : found) {
     follow_dimms(name, domain);

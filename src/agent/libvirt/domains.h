@@ -117,6 +117,7 @@ class Domains {
 
   std::filesystem::path socket() const { return run_dir_ / "../libvirt-sock-ro"; }
   Result<std::vector<std::string>> names() const;  // As libvirt has them.
+  bool is_left_over(const std::string& name);
   Domain describe(const std::string& name, const Known& known) const;
   std::optional<std::string> told_uuid(const std::string& name) const;
   void follow_dimms(const std::string& name, Domain& domain);
@@ -128,7 +129,10 @@ class Domains {
   Synchronized<Instant> asks_again_at_;              // After libvirtd has not answered.
   Synchronized<Instant> glances_again_at_;           // The same for last_state_of().
   mutable Synchronized<Instant> looks_up_again_at_;  // And for told_uuid().
+  Synchronized<Instant> doubts_again_at_;            // And for is_left_over().
   Synchronized<Uuids> uuids_;
+  // When each file that is_left_over() has found was last written, by libvirt's name.
+  Synchronized<std::map<std::string, std::filesystem::file_time_type>> left_over_;
 };
 
 }  // namespace pageferry

@@ -40,6 +40,7 @@ constexpr uint32_t kShutOff = 5;
 constexpr uint32_t kNoJob = 0;
 constexpr uint32_t kStoppedEvent = 5;
 constexpr uint32_t kAsMigrated = 3;
+constexpr uint32_t kNoDomainError = 42;
 constexpr uint32_t kUnsupportedError = 84;
 enum class Procedure : uint8_t {
   kOpen = 1,
@@ -129,12 +130,16 @@ class Client {
     }
     std::string body = PF_TRY(read(bytes - kHeaderBytes));
     if (header.ends_with(word(0))) return body;
+    last_error_ = first_word_of(body);
     std::unexpected<Error> refusal =
         fail("it refused call {}; its log says why", std::to_underlying(procedure));
-    if (procedure == Procedure::kGetJobInfo && first_word_of(body) == kUnsupportedError)
+    if (procedure == Procedure::kGetJobInfo && last_error_ == kUnsupportedError)
       refusal.error().kind = Error::Kind::kRefused;
     return refusal;
   }
+
+  // libvirt's number for the error of the last call that it refused.
+  uint32_t last_error() const { return last_error_; }
 
   Fd release() { return std::move(socket_); }
 
@@ -156,6 +161,7 @@ class Client {
 
   Fd socket_;
   uint32_t serial_ = 0;
+  uint32_t last_error_ = 0;
   Instant deadline_;
   std::function<bool()> is_moot_;
 };
@@ -223,6 +229,13 @@ Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view 
 
 Result<Uuid> glance_at_uuid(const std::filesystem::path& socket, std::string_view domain) {
   return look_up(socket, domain, kMoment);
+}
+
+Result<bool> ask_if_known(const std::filesystem::path& socket, std::string_view domain) {
+  Client client = PF_TRY(Client::connect(socket, kMoment));
+  Result<std::string> found = client.call(Procedure::kLookUpByName, text(domain));
+  if (found || client.last_error() == kNoDomainError) return found.has_value();
+  return std::unexpected(found.error());
 }
 
 Result<> check_answers(const std::filesystem::path& socket) {

@@ -28,6 +28,9 @@ Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view 
 // The same, but it waits only a moment.
 Result<Uuid> glance_at_uuid(const std::filesystem::path& socket, std::string_view domain);
 
+// Whether it knows a domain of that name, running or not. This waits only a moment.
+Result<bool> ask_if_known(const std::filesystem::path& socket, std::string_view domain);
+
 struct DomainMemory {
   struct Dimm {
     uint64_t bytes = 0;
