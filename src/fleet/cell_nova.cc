@@ -172,10 +172,11 @@ void Cell::handle_nova_answers(const NovaAnswers& answers) {
   for (const auto& [name, answer] : answers.hosts) {
     Host& host = hosts_.at(name);
     NovaRecord& record = *host.nova;
+    const NovaEndings& endings = answers.endings.at(name);
     for (auto move = record.moves.begin(); move != record.moves.end();) {
-      auto ending = answers.endings.find(move->first);
+      auto ending = endings.find(move->first);
       bool is_over =
-          ending != answers.endings.end() && take_nova_ending(host, move->second, ending->second);
+          ending != endings.end() && take_nova_ending(host, move->second, ending->second);
       move = is_over ? record.moves.erase(move) : std::next(move);
     }
     if (!answer && answer.error().message != record.trouble)

@@ -73,6 +73,8 @@ struct NovaEnding {
   bool is_cleaning_up = false;  // The instance has no task, but its migration is still open.
 };
 
+using NovaEndings = std::map<std::string, NovaEnding>;  // By instance.
+
 // A host as Nova has it after an errand.
 struct NovaHost {
   NovaService service;
@@ -85,7 +87,8 @@ struct NovaAnswers {
   uint64_t term = 0;
   std::optional<Result<NovaServices>> services;
   std::map<std::string, Result<NovaHost>> hosts;  // By our name.
-  std::map<std::string, NovaEnding> endings;      // By instance.
+  // For each of `hosts`, since an instance may move on while its last source still cleans up.
+  std::map<std::string, NovaEndings> endings;
 };
 
 // What a planner knows of one host from Nova.

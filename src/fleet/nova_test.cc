@@ -43,6 +43,7 @@ class UnderNova : public CellTest {
   NovaAnswers answer(const NovaErrands& errands) {
     NovaAnswers answers{.term = errands.term};
     for (const auto& [name, errand] : errands.hosts) {
+      NovaEndings& endings = answers.endings[name];
       answers.hosts[name] = fail("it is down");
       if (is_down_) continue;
       NovaService::Status& status = nova_.at(errand.host).service.status;
@@ -51,7 +52,7 @@ class UnderNova : public CellTest {
         status = *errand.disabled ? kDisabledByUs : kEnabled;
       if (status != before) nova_.at(errand.host).service.heartbeat += "+";
       asked_.insert(asked_.end(), errand.move.begin(), errand.move.end());
-      for (const std::string& id : errand.follow) answers.endings.insert(endings_.extract(id));
+      for (const std::string& id : errand.follow) endings.insert(endings_.extract(id));
       answers.hosts[name] = nova_.at(errand.host);
       answers.hosts[name]->was_changed = status != before;
     }
@@ -114,7 +115,7 @@ class UnderNova : public CellTest {
   v1::HostStatus status() { return cell_->status("a").value(); }
 
   std::map<std::string, NovaHost> nova_;
-  std::map<std::string, NovaEnding> endings_;
+  NovaEndings endings_;
   std::vector<std::string> asked_;
   bool is_down_ = false;
 };
@@ -132,6 +133,35 @@ TEST_F(UnderNova, ADrainAsksForOneMoveAtATimeAndOrdersNoneItself) {
   nova_finishes("big");
   rounds();
   EXPECT_THAT(asked_, ElementsAre("big", "small"));
+}
+
+TEST_F(UnderNova, TheStatusShowsAMoveThatOnlyNovaReports) {
+  elect();
+  drain("a");
+  rounds();
+  EXPECT_FALSE(status().departures(0).migrating_in_nova());
+
+  nova_["a"].instances.front() = {"big", "big", "MIGRATING", true, true};
+  rounds();
+  EXPECT_TRUE(status().departures(0).migrating_in_nova());
+  EXPECT_FALSE(status().departures(1).migrating_in_nova());
+}
+
+// Nova lets an instance move on while its last source is still cleaning up.
+TEST_F(UnderNova, TheEndOfOneMoveDoesNotEndThatInstancesNextMove) {
+  elect();
+  drain("a");
+  drain("b");
+  rounds(6);
+  domain_leaves("big");
+  nova_["a"].instances.erase(nova_["a"].instances.begin());
+  add_instance("b", "big", 20);
+  rounds(6);
+  ASSERT_THAT(asked_, ElementsAre("big", "big"));
+
+  endings_["big"] = {kMoved};
+  rounds(6);
+  EXPECT_THAT(asked_, ElementsAre("big", "big", "small"));
 }
 
 TEST_F(UnderNova, ARebootNeedsOurOwnProof) {

@@ -85,6 +85,7 @@ def test_a_drain_has_nova_empty_the_host_and_waits_until_nova_has_finished(cloud
     assert not nova.moving()
     nova.rules, nova.token = None, "so-has-the-second"
     cloud.await_move()
+    cloud.await_drain_saying("; Nova is moving instance-1.")
     nova.end_move(cloud.instance)
     cloud.await_drain_saying("No valid host was found.")
 

@@ -51,6 +51,8 @@ std::string state_of(const v1::Departure& vm, std::string_view pending = "waitin
   if (!vm.not_hurried().empty())
     return fmt::format("{}, and the deadline cannot hurry it: {}", phase, vm.not_hurried());
   if (vm.phase() != v1::PHASE_UNSPECIFIED) return phase;
+  if (vm.migrating_in_nova())
+    return "Nova is moving it" + (vm.problem().empty() ? "" : "; earlier, " + vm.problem());
   if (vm.to().empty() && !vm.problem().empty()) return "stays: " + vm.problem();
   if (vm.refusal().empty()) return std::string(pending);
   if (vm.placed_by_nova())
@@ -60,7 +62,15 @@ std::string state_of(const v1::Departure& vm, std::string_view pending = "waitin
 
 bool is_refused(const v1::Departure& vm) { return !vm.refusal().empty(); }
 
-bool is_homeless(const v1::Departure& vm) { return vm.to().empty() && !vm.problem().empty(); }
+// The problem of one that Nova is moving is that of an earlier try.
+bool is_homeless(const v1::Departure& vm) {
+  return vm.to().empty() && !vm.problem().empty() && !vm.migrating_in_nova();
+}
+
+// No agent reports the move of a plain QEMU, and the estimate knows nothing of its progress.
+bool is_seen_only_by_nova(const v1::Departure& vm) {
+  return vm.migrating_in_nova() && vm.phase() == v1::PHASE_UNSPECIFIED;
+}
 
 std::string departures_of(const v1::HostStatus& host, std::string_view pending = "waiting") {
   if (host.departures().empty()) return "";
@@ -88,6 +98,8 @@ std::string headline_of(const v1::HostStatus& host) {
   auto stuck = std::ranges::find_if(host.departures(), is_homeless);
   if (stuck != host.departures().end())
     line += fmt::format("; {} {}", stuck->vm(), state_of(*stuck));
+  auto moving = std::ranges::find_if(host.departures(), is_seen_only_by_nova);
+  if (moving != host.departures().end()) line += "; Nova is moving " + moving->vm();
   return line;
 }
 

@@ -95,12 +95,14 @@ int main(int argc, char** argv) {
   pageferry::fleet::Request request;
   std::string what;
   std::string instance;
-  CLI::App app("Asks this host's planners for something.", "ask-planner");
+  CLI::App app("Sends one request to this host's planners. Exits with 0 if they grant it.",
+               "ask-planner");
   app.add_option("--config", request.config, "The agent's configuration")->type_name("FILE");
   app.add_option("--port", request.port, "The planners' fleetlock_port [one above their port]");
-  app.add_option("--every", request.every_s, "Ask until they agree, this many seconds apart")
+  app.add_option("--every", request.every_s,
+                 "Repeat the request until it is granted, this many seconds apart")
       ->check(CLI::Range(1, 3600));
-  app.add_option("REQUEST", what)
+  app.add_option("REQUEST", what, "Ask to reboot, report a finished reboot, or ask for postcopy")
       ->required()
       ->check(CLI::IsMember(
           {"pre-reboot", "rollout/pre-reboot", "steady-state", "nova/force-complete"}));

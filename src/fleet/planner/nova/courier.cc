@@ -36,11 +36,11 @@ NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& st
   std::atomic<size_t> next = 0;
   auto work = [&] {
     for (size_t i = next++; i < hosts.size() && !stop.stop_requested(); i = next++) {
-      Endings endings;
+      NovaEndings endings;
       Result<NovaHost> host = carry(hosts[i].second, endings);
       gathered.with([&](NovaAnswers& answers) {
         answers.hosts[hosts[i].first] = std::move(host);
-        answers.endings.merge(endings);
+        answers.endings[hosts[i].first] = std::move(endings);
       });
     }
   };
@@ -54,7 +54,7 @@ NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& st
   return answers;
 }
 
-Result<NovaHost> Courier::carry(const NovaErrand& errand, Endings& endings) {
+Result<NovaHost> Courier::carry(const NovaErrand& errand, NovaEndings& endings) {
   Result<NovaHost> tended = tend_service(errand);
   for (const std::string& instance : errand.move) {
     Result<> asked = tended ? ask_for_move(instance) : std::unexpected(tended.error());

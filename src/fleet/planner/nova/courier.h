@@ -15,11 +15,9 @@ class Courier {
   Courier(Api& api, Leader& leader);
 
  private:
-  using Endings = std::map<std::string, NovaEnding>;
-
   void run(const std::stop_token& stop);
   NovaAnswers carry(const NovaErrands& errands, const std::stop_token& stop);
-  Result<NovaHost> carry(const NovaErrand& errand, Endings& endings);
+  Result<NovaHost> carry(const NovaErrand& errand, NovaEndings& endings);
   Result<NovaHost> tend_service(const NovaErrand& errand);
   Result<> ask_for_move(const std::string& instance);
   Result<> check_in_office();
