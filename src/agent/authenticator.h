@@ -11,7 +11,7 @@ namespace pageferry {
 
 // Says whether a VMM may stand for the VM that it names. It goes only by what the kernel and
 // libvirt say of the process that connected, and so gives the same answer after a restart. Any
-// thread may use it. docs/vmm.md has the rule.
+// thread may use it. docs/security.md has the rule.
 class Authenticator {
  public:
   // Both outlive it.

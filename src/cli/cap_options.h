@@ -14,16 +14,16 @@ inline void add_cap_options(CLI::App& command, std::optional<v1::PostcopyCap>& c
   CLI::Option* limit = add_time(
       command, "--max-postcopy",
       [given](Duration time) { given().set_max_postcopy_s(to_seconds(time)); },
-      "Slow the guest until postcopy would take no longer [no cap]");
+      "Slow the guest until postcopy is forecast to fit in this time [no cap]");
   command
       .add_flag_callback(
           "--no-throttle", [given] { given().set_no_throttle(true); },
-          "Leave the VM where it is instead of slowing it")
+          "Keep the VM at the source instead of slowing the guest")
       ->needs(limit);
   add_time(
       command, "--give-up-after",
       [given](Duration time) { given().set_deadline_s(to_seconds(time)); },
-      "Try for this long to meet the cap [the agent decides]")
+      "Fail if --max-postcopy is not met within this time [the agent decides]")
       ->needs(limit);
 }
 

@@ -42,12 +42,12 @@ Finding check_qemu(const std::filesystem::path& qemu, const std::filesystem::pat
     return {kWarning,
             fmt::format("the VMs of {} need postcopy, and all their memory is compared: {}",
                         qemu.native(), said),
-            "use a QEMU that docs/qemu.md lists, or give virsh migrate --postcopy"};
+            "use a QEMU that docs/compatibility.md lists, or give virsh migrate --postcopy"};
   }
   return {
       kProblem, fmt::format("no VM of {} can move on pageferry: {}", qemu.native(), said),
-      fmt::format("use a QEMU that docs/qemu.md lists. If this host's VMs have another, link {} "
-                  "to that",
+      fmt::format("use a QEMU that docs/compatibility.md lists. If this host's VMs have another, "
+                  "link {} to that",
                   qemu::kHostsChoice)};
 }
 

@@ -43,8 +43,8 @@ with socket.socket(socket.AF_UNIX, int(sys.argv[2])) as s:
 
 def answers(host, which, user):
     name, kind = {"api": ("api.sock", 1), "vmm": ("vmm.sock", 5)}[which]
-    command = [sys.executable, "-I", "-c", CALLER, name, str(kind)]
-    return subprocess.check_output(command, cwd=host.directory, user=user).strip() == b"True"
+    command = ["setpriv", f"--reuid={user}", sys.executable, "-I", "-c", CALLER, name, str(kind)]
+    return subprocess.check_output(command, cwd=host.directory).strip() == b"True"
 
 
 @pytest.mark.parametrize("which, other", [("api", "vmm"), ("vmm", "api")])

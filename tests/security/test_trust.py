@@ -63,11 +63,13 @@ def test_the_log_names_whoever_gave_an_order(rig):
     a.directory.chmod(0o755)
     # The user may not be able to reach the build, but can run a program that is open.
     with open(rig.programs / "pageferry") as program:
-        command = [f"/proc/self/fd/{program.fileno()}", "--socket", "api.sock"]
-        as_nobody, given = dict(user=NOBODY, cwd=a.directory, pass_fds=[program.fileno()]), []
+        # Popen's `user` would fork, and Debian 13's gRPC then waits for its threads for ever.
+        command = ["setpriv", f"--reuid={NOBODY}"]
+        command += [f"/proc/self/fd/{program.fileno()}", "--socket", "api.sock"]
+        options, given = dict(cwd=a.directory, pass_fds=[program.fileno()]), []
         for order in ("migrate db --to b", "postcopy db", "cancel db", "abandon db"):
             words = [*command, *order.split(), *["--yes"] * order.startswith("abandon")]
-            with subprocess.Popen(words, **as_nobody) as cli:
+            with subprocess.Popen(words, **options) as cli:
                 given.append((NOBODY, cli.pid, order))
     assert a.stop() == 0
     entries = (json.loads(line) for line in a.log.read_text().splitlines() if line[:1] == "{")

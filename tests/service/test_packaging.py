@@ -84,13 +84,13 @@ def test_a_shutdown_waits_before_domains_or_polkit_are_stopped_also_without_libv
     rig.directory.chmod(0o755)
     shutil.copy(PACKAGING / "systemd" / unit, rig.directory)
     (rig.directory / target).write_text("[Unit]\n")
+    systemd = "/usr/bin/setpriv", "--reuid=nobody", "/lib/systemd/systemd"
     plan = subprocess.check_output(
-        ["/lib/systemd/systemd", "--test", "--system", f"--unit={unit}"],
+        [*systemd, "--test", "--system", f"--unit={unit}"],
         env={"SYSTEMD_UNIT_PATH": f"{rig.directory}:"},
-        user="nobody",
         text=True,
     )
-    ours = plan.partition(f"-> Unit {unit}:")[2].partition("-> Unit ")[0]
+    ours = plan.partition(f" Unit {unit}:")[2].partition(" Unit ")[0]
     assert f"Action: {target} -> start" in plan
     assert f"After: {target} " in ours and "After: polkit.service " in ours
 

@@ -7,7 +7,7 @@
 namespace pageferry {
 
 // Reads what bears on who owns a VM into the values that core/ownership decides on, and writes
-// down what it has decided. docs/ownership.md lists the stores. Any thread may use it.
+// down what it has decided. core/ownership/README.md lists the stores. Any thread may use it.
 class Stores {
  public:
   Stores(Host& host, Roster& roster, Attendance& attendance, const Authenticator& authenticator)

@@ -17,8 +17,8 @@
 #include "vmm/fence/own_entry.h"
 
 // Keeps a copy of a VM from running once the VM has run elsewhere, by marks on storage that the
-// hosts share. No agent takes part. docs/fence.md has the rules, and lab/model/fence.pml checks
-// them.
+// hosts share. No agent takes part. docs/ownership.md has the rules, and lab/model/fence.pml
+// checks them.
 namespace pageferry::fence {
 
 // One VMM's part. Any thread may use it. All methods but why_none() wait for the storage: for an

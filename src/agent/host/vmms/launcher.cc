@@ -78,13 +78,14 @@ Result<Child> Launcher::launch(std::string_view vm, std::string_view source,
   };
   std::promise<std::optional<Error>> ended;
   Child child(ended.get_future());
-  auto on_exit = [ended = std::move(ended), file,
+  auto on_exit = [ended = std::move(ended), file, vm = std::string(vm),
                   program = command_[0]](std::optional<std::string> how) mutable {
     ::unlink(file->c_str());
     if (!how) return ended.set_value(std::nullopt);
-    ended.set_value(
-        fail("the launcher {} {}: run it by hand on the destination to see why", program, *how)
-            .error());
+    ended.set_value(fail("the launcher {} {}. With the packaged launcher, see `journalctl -u "
+                         "pageferry-incoming@{}` on the destination",
+                         program, *how, vm)
+                        .error());
   };
   std::scoped_lock lock(starting_);
   forget_the_dead();

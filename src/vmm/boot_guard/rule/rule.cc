@@ -81,7 +81,13 @@ Result<> check_departure(const Boot& boot, std::optional<Departure> left, OtherH
   }
   PF_TRY(check_can_be_cleared(boot, *left));
   const auto [kind, text] = search(*left, *hosts);
-  if (kind == Finding::Kind::kRuns || (kind == Finding::Kind::kUnknown && left->needs_denial()))
+  if (kind == Finding::Kind::kRuns) {
+    return fail(kRefused,
+                "{0} would run twice: it {1}. Stop it there first. If a boot is refused even then, "
+                "say `pageferry abandon {0} --not-running-elsewhere` here",
+                boot.vm, text);
+  }
+  if (kind == Finding::Kind::kUnknown && left->needs_denial())
     return refuse_as_departed(boot.vm, text);
   return {};
 }

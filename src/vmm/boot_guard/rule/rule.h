@@ -12,7 +12,7 @@
 // Whether a VM may be booted on this host, apart from what its fence says. A boot has to pass
 // check_notices(), for the moves that are open here, and then check_departure(), for a VM that has
 // left. The command, the VMM and the agent all decide by these, and each reads its own evidence.
-// docs/ownership.md has the stores, and lab/model/boots.pml checks the design.
+// docs/ownership.md has the rules, and lab/model/boots.pml checks the design.
 namespace pageferry::boot_rule {
 
 struct Boot {

@@ -78,7 +78,7 @@ TEST(BootRuleTest, TheSearchFollowsTheVmToItsLastHost) {
   hosts.by_address["b"] = with_record(left_for("c"));
   EXPECT_THAT(judge(), HasSubstr("was sent to c, which has not ruled that out"));
   hosts.by_address["c"] = {.runs = true};
-  EXPECT_THAT(judge(), HasSubstr("has moved to c and runs there"));
+  EXPECT_THAT(judge(), HasSubstr("would run twice: it has moved to c and runs there"));
   for (const Presence& doubtful : std::initializer_list<Presence>{{.has_heard_all = fail("why")},
                                                                   {.former_vmm_may_attach = true},
                                                                   {.was_moving = true},
