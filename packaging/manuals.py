@@ -9,7 +9,7 @@ from typing import NamedTuple
 SECTIONS = {"pageferry": 1, "pageferry-agent": 8, "pageferry-planner": 8}
 GUIDES = {1: "cli.md", 8: "configuration.md and fleet.md"}
 SIGNALS = [
-    ("SIGHUP", "Take up new certificates, or keep the old ones if the new ones are bad"),
+    ("SIGHUP", "Reload the certificates, or keep the old ones if the new ones are bad"),
     ("SIGTERM, SIGINT", "Stop"),
 ]
 # CLI11 starts descriptions in this column, or on the next line if there is no room.

@@ -6,6 +6,7 @@ import re
 import subprocess
 
 import pytest
+import suites
 from checks import machine
 from database import why_no_kvm
 from qemu import versions
@@ -26,6 +27,12 @@ PATIENT_AGENT = {
 
 # No machine can run these. Any other skip says that this one lacks something.
 EXPECTED_SKIPS = ("a sanitizer ", "QEMU 10 gives shared anonymous memory a memfd")
+if suites.OWN.number == 13:  # These need QEMU 7.2 or libvirt 9.
+    EXPECTED_SKIPS += (
+        "this QEMU starts no such domain",
+        "this libvirt gives QEMU /dev/userfaultfd",
+        "got empty parameter set ['before', 'qemu']",
+    )
 
 
 @pytest.hookimpl(hookwrapper=True)

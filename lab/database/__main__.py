@@ -9,7 +9,9 @@ import os
 import time
 from pathlib import Path
 
+import suites
 from bench.clock import set_link_cores_aside
+from qemu import versions
 from rig import PROGRAMS, RigError, hugepages, run_tool
 from rig.janitor import Janitor
 from rig.tool import add_settings_option
@@ -46,6 +48,7 @@ def _parse_arguments():
     add("--vcpus", type=int, metavar="N", help="[12]")
     add("--rate", type=float, metavar="N", help="transactions a second [flat out; thin: 100000]")
     add("--passes", type=int, metavar="N", help="of pageferry's precopy [the agent decides]")
+    add("--qemu", choices=("7.2", "10"), default=suites.OWN.qemu, help="[this Debian's own]")
     add_settings_option(parser)
     add("--give-up", type=float, default=90, metavar="S", help="on a move after so long [90]")
     add("--keep-logs", type=Path, metavar="DIR", help="copy the logs of all processes there")
@@ -121,7 +124,9 @@ def main():
     common = dict(link, tls=False, cores=len(os.sched_getaffinity(0)), passes=arguments.passes)
     common["settings"] = settings = dict(arguments.set)
     link["cores"] = set_link_cores_aside()
-    setup = Setup(arguments.bin.resolve(), link, settings, arguments.passes, arguments.give_up)
+    common["qemu"], qemu = arguments.qemu, versions.program(arguments.qemu, PROGRAMS)
+    limits = arguments.passes, arguments.give_up
+    setup = Setup(arguments.bin.resolve(), link, settings, *limits, qemu)
 
     runs, cases = {}, []
     for name in arguments.case:

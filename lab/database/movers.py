@@ -4,10 +4,13 @@ from qemu.movers import Pageferry, Qemu
 
 
 class QemuAutoConverge(Qemu):
-    """QEMU's precopy, which throttles the vCPUs until what is dirty fits in a pause of 300 ms."""
+    """QEMU's precopy, which throttles the vCPUs until what is dirty fits in a pause of 300 ms.
 
-    capabilities = ("events", "auto-converge")
-    limits = {"max-bandwidth": 1 << 40}
+    One channel cannot fill the link, so it has as many as an agent has bulk lanes.
+    """
+
+    capabilities = ("events", "auto-converge", "multifd")
+    limits = {"max-bandwidth": 1 << 40, "multifd-channels": 8}
 
     def move(self, _):
         self.begin()

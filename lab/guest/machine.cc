@@ -8,6 +8,13 @@
 #include "guest/report.h"
 
 namespace pageferry::guest {
+namespace {
+
+// Two machines' wall clocks may be hours apart. The vCPUs would make up for all of that time, and
+// each report would replay it.
+constexpr Duration kLongestJourney = 10s;
+
+}  // namespace
 
 Machine::Machine(Workload workload, Memory memory, Truth truth, FaultTimer::PageIsHere page_is_here)
     : board_(std::move(workload), std::move(memory), std::move(truth), std::move(page_is_here)) {
@@ -118,7 +125,7 @@ Result<> Machine::load(std::span<const std::byte> state) {
   runs_ = header.runs;
   if (!board_.truth.shared()) {
     Duration journey = std::chrono::system_clock::now() - header.wall_clock;
-    board_.clock_offset = header.clock + std::max(journey, 0ns) - now();
+    board_.clock_offset = header.clock + std::clamp(journey, 0ns, kLongestJourney) - now();
   }
   stage_ = Stage::kLoaded;
   return {};

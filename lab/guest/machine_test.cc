@@ -210,6 +210,26 @@ TEST_P(MachineTest, ADamagedOrForeignStateIsRefused) {
   EXPECT_FALSE(make(kBusy).load(state));
 }
 
+TEST_P(MachineTest, AWallClockThatIsAnHourAheadDoesNotPutTheVmAnHourBehind) {
+  Machine& source = boot(R"({"ops_per_s":10})");
+  source.pause();
+  std::vector state = source.save(0);
+  std::array<uint64_t, 3> before_it{};
+  std::chrono::system_clock::time_point wall_clock;
+  std::vector<std::byte> after_it(state.size() - sizeof before_it - sizeof wall_clock -
+                                  sizeof(size_t));
+  Fields fields = {as_field(before_it), as_field(wall_clock), after_it};
+  ASSERT_TRUE(unpack_state(state, fields));
+  ASSERT_LT(std::chrono::abs(std::chrono::system_clock::now() - wall_clock), 1h);
+  wall_clock -= 1h;
+
+  Machine& destination = make(R"({"ops_per_s":10})");
+  copy_memory(source, destination);
+  ASSERT_TRUE(destination.load(pack_state(fields, 0)));
+  destination.resume();
+  EXPECT_LT(destination.report()["blackout_ms"], 1'800'000);
+}
+
 TEST_P(MachineTest, OnlyASharedTruthShowsTwoCopiesRunning) {
   Machine& source = boot("");
   Machine& destination = move(source, "");

@@ -1,6 +1,7 @@
 """Builds the packages for each release of Debian, and follows the guides with them."""
 
 import argparse
+import contextlib
 import re
 from pathlib import Path
 
@@ -8,28 +9,30 @@ import suites
 from rig import Rig, RigError, run_tool
 from rig.units import MiB
 
-from . import claims, libvirt_claims, packages
-from .machine import boot, bootstrap, connect
+from . import claims, fleet_claims, libvirt_claims, packages
+from .machine import HOSTS, PLANNERS, boot, bootstrap, connect
 
 DOCS = Path(__file__).parents[2] / "docs"
 
 
 def guides():
-    """Yields the text of each guide, and the claims that hold once it has been followed."""
+    """Yields the text of each guide, its machines, and the claims that hold once it is followed."""
     install = (DOCS / "install.md").read_text()
-    yield install, claims.CLAIMS
+    yield install, HOSTS, claims.CLAIMS
     first_steps = install[: install.index("## 4.")]
     libvirt = first_steps + (DOCS / "libvirt.md").read_text()
-    yield libvirt, libvirt_claims.CLAIMS
-    yield libvirt, libvirt_claims.SHUTDOWN_CLAIMS
+    yield libvirt, HOSTS, libvirt_claims.CLAIMS
+    yield libvirt, HOSTS, libvirt_claims.SHUTDOWN_CLAIMS
+    fleet = install + fleet_claims.OWN_BOOT_ID + (DOCS / "fleet.md").read_text()
+    yield fleet, HOSTS + PLANNERS, fleet_claims.CLAIMS
 
 
 def follow_guide(guide, machines):
-    for script, where in re.findall(r"```sh\n(# On (both|host-.).*?)```", guide, re.S):
-        for machine in machines:
-            if where in ("both", machine.name):
-                print(f"\n==== {machine.name}\n{script}", flush=True)
-                print(*machine.run(script).splitlines()[-20:], sep="\n")
+    for script, where in re.findall(r"```sh\n(# On (.*?)\.\s.*?)```", guide, re.S):
+        names = HOSTS if where == "both hosts" else re.split(", | and ", where)
+        for name in names:
+            print(f"\n==== {name}\n{script}", flush=True)
+            print(*machines[name].run(script).splitlines()[-20:], sep="\n")
 
 
 def follow_guides(release, folder):
@@ -39,14 +42,15 @@ def follow_guides(release, folder):
             raise RigError("this machine cannot spare 512 MiB of huge pages")
         print(f"making a clean root of Debian {release.number}", flush=True)
         bootstrap(clean := rig.directory / "clean", folder, release=release)
-        for guide, its_claims in guides():
-            with boot(rig, "host-a", clean) as a, boot(rig, "host-b", clean) as b:
-                connect(a, b)
-                follow_guide(guide, [a, b])
+        for guide, names, its_claims in guides():
+            with contextlib.ExitStack() as stack:
+                machines = {name: stack.enter_context(boot(rig, name, clean)) for name in names}
+                connect(*machines.values())
+                follow_guide(guide, machines)
                 print()
                 for claim in its_claims:
                     print("====", claim.__name__.replace("_", " "), flush=True)
-                    claim(a, b)
+                    claim(*machines.values())
     print(f"All of it held on Debian {release.number}.")
 
 

@@ -13,10 +13,12 @@ from rig.process import PATIENCE_S, Process
 
 from .packages import mmdebstrap
 
-ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2"}
+HOSTS = ("host-a", "host-b")
+PLANNERS = ("ctl-1", "ctl-2", "ctl-3")
+ADDRESSES = {name: f"192.0.2.{n}" for n, name in enumerate(HOSTS + PLANNERS, 1)}
 # What a host has before the guide begins, and what it would fetch later.
 BASE = "systemd-sysv,iproute2,openssh-server"
-LATER = "qemu-system-x86 memtest86+ gcc libc6-dev man-db pkg-config apparmor /tmp/debs/*.deb"
+LATER = "qemu-system-x86 memtest86+ gcc libc6-dev man-db pkg-config apparmor curl etcd-server"
 
 # A container cannot make cgroups, so its libvirtd is told not to, once it is installed.
 _NO_CGROUPS = """
@@ -33,7 +35,7 @@ def bootstrap(root, packages, also=(), release=suites.OWN):
     hosts = "".join(f"{address} {name}\n" for name, address in ADDRESSES.items())
     hooks = [
         f'mkdir "$1/tmp/debs" && cp "{packages}"/*.deb "$1/tmp/debs"',
-        f"chroot \"$1\" sh -c 'apt-get install -y -d --no-install-recommends {LATER}'",
+        f"chroot \"$1\" sh -c 'apt-get install -yd --no-install-recommends {LATER} /tmp/debs/*'",
         'cp "$1"/var/cache/apt/archives/qemu-system-x86_*.deb "$1/srv"',
         'mv "$1/tmp/debs" "$1/srv"',
         f'echo "127.0.0.1 localhost\n{hosts}" >"$1/etc/hosts"',
@@ -140,8 +142,18 @@ def _init_of(nspawn):
                 return child
 
 
-def connect(one, other):
-    ends = [["eth0", "netns", str(machine.pid)] for machine in (one, other)]
-    subprocess.run(["ip", "link", "add", *ends[0], "type", "veth", "peer", *ends[1]], check=True)
-    for machine in (one, other):
+def connect(*machines):
+    """Joins the machines by a bridge, which is in the last of them if they are more than two."""
+    *others, last = machines
+    if len(others) > 1:
+        last.run("ip link add eth0 type bridge")
+    for other in others:
+        port = other.name if len(others) > 1 else "eth0"
+        ends = ["eth0", "netns", str(other.pid)], [port, "netns", str(last.pid)]
+        subprocess.run(
+            ["ip", "link", "add", *ends[0], "type", "veth", "peer", *ends[1]], check=True
+        )
+        if port != "eth0":
+            last.run(f"ip link set {port} master eth0 up")
+    for machine in machines:
         machine.run(f"ip address add {ADDRESSES[machine.name]}/24 dev eth0; ip link set eth0 up")

@@ -29,14 +29,19 @@ def build(release: suites.Release, folder: Path, jobs: int) -> None:
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     commits = changes.git("rev-list", "--count", "HEAD").strip() if (ROOT / ".git").exists() else 0
+    # Only the compiler's cache outlives the root, so a second build takes minutes less.
+    (cache := ROOT / "build/package/ccache" / release.suite).mkdir(parents=True, exist_ok=True)
     steps = [
         "apt-get -qq build-dep -y /tree/packaging",
-        f"/tree/packaging/build.sh /out {jobs} {commits}",
+        f"CCACHE_DIR=/ccache /tree/packaging/build.sh /out {jobs} {commits}",
         "mkdir /debs && mv /out/*.deb /debs",
     ]
     hooks = [
         f'mkdir "$1/tree" && cd {shlex.quote(str(ROOT))} && cp -a {_SOURCES} "$1/tree"',
+        f'mkdir "$1/ccache" && mount --bind {shlex.quote(str(cache))} "$1/ccache"',
         f'chroot "$1" sh -ec {shlex.quote("; ".join(steps))}',
+        'umount "$1/ccache"',
         f'cp "$1"/debs/* {shlex.quote(str(folder))}',
     ]
-    mmdebstrap(release, Path(os.devnull), ["--variant=buildd", "--include=lintian"], hooks)
+    options = ["--variant=buildd", "--include=ccache,lintian"]
+    mmdebstrap(release, Path(os.devnull), options, hooks)

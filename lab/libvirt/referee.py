@@ -200,7 +200,7 @@ class Referee:
         return next(iter(seen), None)
 
     def _intervene(self, attempt, states, afoot):
-        """Does what libvirt's manual or docs/runbook.md asks of an operator, if anything."""
+        """Does what libvirt's manual or docs/recovery.md asks of an operator, if anything."""
         if not self._native and not needs_operator(attempt, states, afoot):
             return None
         name, source, destination = self._domain.name, attempt.source, attempt.destination
@@ -257,7 +257,7 @@ class Referee:
 
 
 def needs_operator(attempt, states, afoot):
-    """Whether the table in docs/runbook.md has these states, after this try's fault.
+    """Whether the table in docs/recovery.md has these states, after this try's fault.
 
     No postcopy is in it, nor a copy beside one that runs, nor anything after a fault of an agent.
     """

@@ -1,1 +1,1 @@
-"""A real OpenStack with two compute hosts, which follow docs/openstack.md."""
+"""A real OpenStack with three compute hosts, which follow docs/openstack.md."""

@@ -120,10 +120,11 @@ class Chaos:
             self.tally["times Nova lost track"] += 1
             if server[HOST] != owner.name and not self._native:
                 self._check_no_second_copy(self._site.hosts[server[HOST]])
-        # Nova leaves nothing behind if it has not even chosen a destination.
-        is_unfinished = record["status"] != "completed" and record["dest_compute"]
-        if is_wrong or (fault.confuses_nova and is_unfinished):
-            self._mend(owner, move.destination if owner is move.source else move.source)
+        if is_wrong or (fault.confuses_nova and record["status"] != "completed"):
+            # There is nothing to mend if Nova has not even chosen a destination.
+            if is_wrong or record["dest_compute"]:
+                self._mend(owner, move.destination if owner is move.source else move.source)
+            self._check_placement(owner)
         self._check_record(owner)
         self._check_guest(fault.reboots)
         return verdict
@@ -133,6 +134,8 @@ class Chaos:
         self._site.await_hosts()
         self._site.mend_record(self._guest, other)
         self.tally["records mended by the guide"] += 1
+
+    def _check_placement(self, owner: Host) -> None:
         holders = self._site.holders_of_room()
         if holders != [owner.name]:
             raise RigError(f"it runs on {owner.name}, but Placement has room in use on {holders}")

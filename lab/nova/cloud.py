@@ -29,7 +29,6 @@ HOST, TASK = "OS-EXT-SRV-ATTR:host", "OS-EXT-STS:task_state"
 DOMAIN = "OS-EXT-SRV-ATTR:instance_name"
 ENDINGS = ("completed", "error", "failed", "cancelled")
 SLOW_S = 5 * PATIENCE_S
-_LIST = ". ./openrc; openstack network list"
 _GUIDE = Path(__file__).parents[2] / "docs/openstack.md"
 
 Guest = LoadedDomain | PostgresDomain
@@ -98,8 +97,6 @@ class Cloud(Site):
         """Follows the guide until Nova's moves run on pageferry."""
         self._start_cell(packages)
         self.follow(1, 2)
-        # After a restart, Debian 12's Neutron cannot list ports until it has listed something else.
-        wait_until(lambda: self.control.attempt(_LIST).returncode == 0, "Neutron", SLOW_S, every=1)
         self.await_hosts()
 
     def _start_cell(self, packages: Path) -> None:

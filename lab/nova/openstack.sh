@@ -107,6 +107,7 @@ prepare_openvswitch() {
   ovs-vsctl --retry --no-wait init -- set Open_vSwitch . other_config:userspace-tso-enable=true
   unit lab-vswitchd ovs-vswitchd
   ovs-vsctl add-br br-net -- set bridge br-net datapath_type=netdev -- add-port br-net eth1
+  unit lab-taps bash $LAB/openstack.sh keep-taps-up
 }
 
 case $1 in
@@ -129,6 +130,11 @@ compute)
   "prepare_$SWITCH"
   unit neutron-agent "neutron-$SWITCH-agent" --config-file /etc/neutron/neutron.conf
   unit nova-compute nova-compute --config-file=/etc/nova/{nova,nova-compute,lab}.conf
+  ;;
+keep-taps-up) # Open vSwitch rewrites a new tap's flags, which can undo libvirt's setting it up.
+  ip -o monitor link | while read -r _ name flags _; do
+    [[ $name != tap* || $flags == *,UP* ]] || ip link set "${name%:}" up || true
+  done
   ;;
 populate)
   . ~/openrc

@@ -50,7 +50,7 @@ class Qemu:
         capabilities = [{"capability": name, "state": True} for name in self.capabilities]
         for monitor in (self.source, self.destination):
             monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
-        self.source.execute("migrate-set-parameters", self.limits)
+            monitor.execute("migrate-set-parameters", self.limits)
         if site.rig.tls:
             use_tls(site.rig, self.source, "alpha", "client")
             use_tls(site.rig, self.destination, "beta", "server")

@@ -13,6 +13,7 @@ from rig import RigError
 from .image import APT, output, unpacked
 
 QEMU = "qemu-system-x86_64"
+QEMU_7_2 = QEMU if suites.OWN.qemu == "7.2" else None
 # "newest" is left out unless it is asked for, since that suite changes from day to day. Any other
 # word is the path of a QEMU.
 _BY_DEFAULT = dict.fromkeys([suites.OWN.qemu, "10"])

@@ -7,7 +7,7 @@ from pathlib import Path
 from rig.tool import add_settings_option
 
 from . import control, fleet_judge, judge, kit, libvirt_judge, record, story
-from .boots import keep_booting
+from .boots import keep_booting, wipe
 from .fleet_host import FleetHost
 from .fleet_operator import FleetOperator
 from .freeze import freeze
@@ -69,6 +69,10 @@ def _parse() -> argparse.Namespace:
     stop.add_argument("--spool", type=_folder, required=True)
     stop.add_argument("--seconds", type=float, default=15, help="for how long to wait [15]")
 
+    empty = add("wipe", "empty this machine's disk after a power cut, and record that")
+    empty.add_argument("--state-dir", type=_folder, required=True)
+    empty.add_argument("--spool", type=_folder, required=True)
+
     add("control", "a member of etcd, and a planner", station, machine, cell)
     host = add("fleet-host", "a host of the cell", station, machine, cell)
     about = "a host to which it also moves VMs by itself"
@@ -108,6 +112,8 @@ def main() -> int:
             return _judge(options.folder)
         case "freeze":
             return 0 if freeze(options.name, options.spool, options.moments, options.seconds) else 1
+        case "wipe":
+            wipe(options.state_dir, options.spool)
         case "control":
             control.run(options)
         case "fleet-host":

@@ -20,6 +20,7 @@ from .record import Record, read
 
 _REBOOT = 75
 _REBOOT_S = 3
+_WIPED = "wiped"
 
 
 def keep_booting(options: argparse.Namespace, namespaces: list[str]) -> int:
@@ -48,6 +49,14 @@ def keep_booting(options: argparse.Namespace, namespaces: list[str]) -> int:
         time.sleep(_REBOOT_S)
 
 
+def wipe(state_dir: Path, spool: Path) -> None:
+    """Empties the disk of a machine that is off, and leaves word of that for its next boot."""
+    (spool / _WIPED).touch()
+    shutil.rmtree(state_dir)
+    state_dir.mkdir()
+    subprocess.run(["sync", "--file-system", state_dir], check=True)
+
+
 class Boot:
     """One boot. `rig` stands in for a Rig, for the parts of the lab that want one."""
 
@@ -70,7 +79,9 @@ class Boot:
             namespace=os.readlink("/proc/self/ns/time"),
             kernel=os.uname().release,
             has_lost_its_disk=self.has_lost_its_disk,
+            was_wiped=(options.spool / _WIPED).exists(),
         )
+        (options.spool / _WIPED).unlink(missing_ok=True)
 
     def reboot(self) -> None:
         self.record.note("shutdown")

@@ -30,9 +30,14 @@ def _moves_of(story: Story, vm: str) -> list[Entry]:
     return [move for move in story.moves.values() if move.vm == vm]
 
 
+def _last_checks(story: Story, vm: str) -> list[Entry]:
+    """The comparisons of all of a VM's memory after the run's end, in order."""
+    checks = sorted(story.of("checked", vm=vm, whole=True), key=lambda check: check.latest)
+    return [check for check in checks if before(story.end, check)]
+
+
 def _lives(story: Story, vm: str) -> bool:
-    checks = story.of("checked", vm=vm, whole=True)
-    return any(before(story.end, check) for check in checks)
+    return bool(_last_checks(story, vm))
 
 
 def _cause_of_loss(story: Story, vm: str) -> str | None:
@@ -42,7 +47,12 @@ def _cause_of_loss(story: Story, vm: str) -> str | None:
     if move and story.arrival(move) is last and not story.next(last, "arrived"):
         if any(boot in story.cuts for boot in move.boots.values()):
             return "in postcopy"
-    elif move and story.next(last, "paused"):
+    elif move and (pause := story.next(last, "paused")):
+        # A station sees a move only at its next look, so the source's cut may come before that.
+        is_unseen = "source" not in move.boots and move.source == last.station
+        if is_unseen and last.boot in story.cuts and not before(pause, move.began):
+            if not story.next(last, "discarded", "moved"):
+                return "in the handover"
         # The destination may have run it, and have had no time to say so.
         if any(boot in story.cuts for boot in move.boots.values()):
             has_loaded = any(not before(e, move.began) for e in story.of("loaded", vm=vm))
@@ -73,6 +83,9 @@ def only_a_power_cut_loses_a_vm(story: Story) -> Iterator[str]:
     for vm in _vms(story):
         if not _lives(story, vm) and not _cause_of_loss(story, vm):
             yield f"{vm} is gone, and last ran in {_starts(story, vm)[-1].boot}"
+        # Without this, a judge that is run later would pass more.
+        if _lives(story, vm) and not before(_last_checks(story, vm)[0], story.closed):
+            yield f"{vm} was not compared between the run's end and its close"
 
 
 def outcomes_say_where_the_vm_is(story: Story) -> Iterator[str]:

@@ -50,7 +50,7 @@ class FleetOperator:
                 habit(self._dice.choice(sorted(host["name"] for host in hosts)))
         self._record.note("end")
         time.sleep(self._options.linger)
-        self._record.await_stored()
+        self._record.close()
 
     def _try(self, line: str, seconds: int = 60) -> tuple[int, dict[str, Any]]:
         command = ["timeout", "--preserve-status", "--signal=INT", str(seconds)]

@@ -23,11 +23,11 @@ def _views(move: Entry) -> dict[str, list[Entry]]:
 
 
 def the_record_is_whole(story: Story) -> Iterator[str]:
-    if not story.of("end") or not story.moves:
+    if not story.of("end") or not story.of("closed") or not story.moves:
         yield "the operator has not finished, or nothing has moved"
     for boot in story.of("boot"):
         is_last = story.next_boot(boot.boot) is NEVER
-        if is_last and story.last_word(boot.boot).latest < story.end.earliest:
+        if is_last and story.last_word(boot.boot).latest < story.closed.earliest:
             yield f"{boot.station} was not heard at the end"
 
 
@@ -95,7 +95,9 @@ def describe(story: Story) -> Iterator[str]:
     kernels = {boot.station: boot.kernel for boot in boots if hasattr(boot, "kernel")}
     yield f"kernels: {tally(kernels.values())}"
     yield f"power cuts: {tally(roles[boot] for boot in story.cuts)}"
-    yield f"emptied disks: {tally(boot.role for boot in story.of('boot', has_lost_its_disk=True))}"
+    yield f"emptied disks: {tally(boot.role for boot in story.of('boot', was_wiped=True))}"
+    taken = story.of("boot", has_lost_its_disk=True, was_wiped=False)
+    yield f"disks that a cut alone has left empty: {tally(boot.boot for boot in taken)}"
     steps = 0
     for boot in story.boots:
         offsets = [clock.wall - clock.at for clock in story.of("clock", boot=boot)]
@@ -112,7 +114,7 @@ def describe(story: Story) -> Iterator[str]:
                 later = [entry for entry in move.shown if entry.boot == after.boot][:1]
                 is_kept = later and later[0].outcome == last[0].outcome
                 has_looked = story.of("remembered", boot=after.boot)
-                forgotten += bool(has_looked) and not is_kept and not after.has_lost_its_disk
+                forgotten += bool(has_looked) and not is_kept and not after.was_wiped
     yield f"moves: {tally(endings(move).get('source', 'not known there') for move in moves)}"
     yield f"with a postcopy: {sum(any(e.had_postcopy for e in move.shown) for move in moves)}"
     yield f"cuts in a move: {tally(hits)}"

@@ -70,8 +70,7 @@ class LibvirtOperator:
         self._tend()
         clients.finish()
         self._record.note("end", states=self._states)
-        time.sleep(2)
-        self._record.await_stored()
+        self._record.close()
 
     def _uri(self, host: str) -> str:
         return f"qemu+tcp://{self._hosts[host]}:{kit.LIBVIRT_PORT}/system"

@@ -17,6 +17,7 @@ from typing import Any
 
 PORT = 7500
 _POST_BYTES = 1 << 20
+_LAST_POSTS_S = 5
 
 
 def boots_of(name: str, spool: Path) -> list[Path]:
@@ -52,8 +53,10 @@ class Record:
         # A birth is heard of late by the network's delay, and is then told late again.
         return self._births.get(station, moment) > moment + 2
 
-    def await_stored(self) -> None:
-        """Waits until the recorder has all that was noted so far."""
+    def close(self) -> None:
+        """Closes the run, and waits until the recorder has what all stations noted until then."""
+        self.note("closed")
+        time.sleep(_LAST_POSTS_S)
         size = self._path.stat().st_size
         while self._stored.get(self._path.name, 0) < size:
             time.sleep(0.05)

@@ -18,6 +18,7 @@ from fleet.places import Network
 from rig import Rig, run_tool
 from rig.process import Process
 
+from .boots import wipe
 from .freeze import freeze
 
 _STATIONS = [sys.executable, "-m", "stations"]
@@ -97,7 +98,7 @@ def _cause_faults(network: Network, machines: list[Machine], options: argparse.N
             machine.cut_power()
         time.sleep(8)
         if fault == "emptied disk":
-            shutil.rmtree(machine.folder / "state")
+            wipe(machine.folder / "state", machine.folder / "spool")
         network.heal([machine.place])
         if fault != "partition":
             machine.power_on()

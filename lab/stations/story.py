@@ -63,6 +63,7 @@ class Story:
             for entry in entries:
                 self._by_event[entry.event].append(entry)
         self.end = (self.of("end") or [NEVER])[-1]
+        self.closed = (self.of("closed") or [NEVER])[-1]
 
     def of(self, *events: str, **fields: object) -> list[Entry]:
         """Those entries. A boot's entries of one event are in the order of their noting."""

@@ -35,7 +35,9 @@ def _parse_arguments() -> argparse.Namespace:
     add("--memory", type=parse_size, metavar="SIZE", help="of the guest [the scenario's]")
     add("--vcpus", type=int, default=MOST_VCPUS, metavar="N", help=f"at most [{MOST_VCPUS}]")
     add("--downtime-ms", type=int, default=50, metavar="N", help="allowed to both movers [50]")
-    add("--switch-after", type=int, metavar="S", help="order postcopy then [after the first pass]")
+    end = parser.add_mutually_exclusive_group().add_argument
+    end("--switch-after", type=int, metavar="S", help="order postcopy then [after the first pass]")
+    end("--auto-converge", action="store_true", help="in place of postcopy, for both movers")
     add("--disks", type=int, default=0, metavar="N", help="idle ones, on the shared storage [0]")
     add("--disk-kind", choices=DISK_KINDS, default="qcow2", help="of those [qcow2]")
     add("--disk-delay-us", type=int, default=0, metavar="N", help="for each call on a file [0]")
@@ -66,7 +68,12 @@ def _take_turns(
     link = dict(gbit=scenario["link"]["gbit"], delay_us=scenario["link"]["delay_us"])
     clock.take_all_cores_back()
     link["cores"] = clock.set_link_cores_aside()
-    limits = arguments.downtime_ms, arguments.switch_after, arguments.give_up
+    limits = (
+        arguments.downtime_ms,
+        arguments.switch_after,
+        arguments.auto_converge,
+        arguments.give_up,
+    )
     vm = arguments.qemu, not arguments.qemu_without_tls, arguments.thin
     disks = arguments.disks, arguments.disk_kind, arguments.disk_delay_us
     setup = Setup(arguments.bin.resolve(), link, dict(arguments.set), *limits, *vm, *disks)

@@ -5,9 +5,11 @@ import sys
 import time
 
 import pytest
+from fleet.control_plane import ControlPlane
+from fleet.machine import Machine
 from rig import PROGRAMS, wait_until
 from rig.process import Process
-from support.fleets import SEES_EVERY_PROCESS, await_grant, happens, refusal, start_fleet
+from support.fleets import CELL, SEES_EVERY_PROCESS, await_grant, happens, refusal, start_fleet
 from support.known import known_issue, the_known_issue
 from support.service.basics import unprivileged_host
 from support.service.packaging import shut_down
@@ -131,5 +133,8 @@ def test_no_reboot_is_granted_over_a_vm_whose_socket_shares_no_directory_but_the
     """Nothing tells this agent of the other's socket, but both have the kernel's boot id."""
     rig.vm(SMALL).boot(rig.host("other"))
     kernels = {"fleet.boot_id_file": "/proc/sys/kernel/random/boot_id"}
-    plane, a = start_fleet(rig, dict(a=[]), a=kernels)
+    # This agent also lists other tests' QEMUs, so start_fleet() would wait for it to have none.
+    plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths)
+    a = Machine(rig, "a", CELL, "rack-a", plane.addresses(CELL), "64MiB", kernels)
+    plane.await_hosts(1)
     wait_until(lambda: "calls another socket" in refusal(a), "a refusal", every=0.2)

@@ -1,8 +1,10 @@
 """The manual has every key, flag, exit code, metric, alert and `waiting for` text."""
 
 import re
+import subprocess
 
 import pytest
+from rig import PROGRAMS
 from support import ROOT
 
 STRING = r'"((?:[^"\\\n]|\\.)*)"'
@@ -51,9 +53,12 @@ def compare_flags(text):
     return set(flags), set(re.findall(r"--[a-z][a-z-]*", text))
 
 
+def exit_codes():
+    return set(re.findall(r"^  k\w+ = (\d+),", read("src/cli/exit_code.h"), re.M))
+
+
 def compare_exit_codes(text):
-    codes = re.findall(r"^  k\w+ = (\d+),", read("src/cli/exit_code.h"), re.M)
-    return set(codes), set(re.findall(r"^\| (\d+) \|", text, re.M))
+    return exit_codes(), set(re.findall(r"^\| (\d+) \|", text, re.M))
 
 
 def compare_metrics(text):
@@ -137,3 +142,8 @@ def test_a_line_that_is_removed_from_the_manual_is_missed(kind):
     rest = "".join(line for line in text_of(pages).splitlines(True) if word not in line)
     wanted, documented = compare(rest)
     assert name in wanted - documented
+
+
+def test_help_lists_every_exit_code():
+    text = subprocess.check_output([PROGRAMS / "pageferry", "--help"], text=True)
+    assert set(re.findall(r"  (\d+) ", text.partition("Exit codes:")[2])) == exit_codes()

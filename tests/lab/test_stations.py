@@ -33,6 +33,7 @@ def a_move(role):
         "a again": note(30, "a.2", "boot", role=role, rack="r"),
         "remembers": shown(31, "a.2", "source", "b", "completed"),
         "end": note(END_S, "desk.1", "end", states={"a": "", "b": "running (migrated)"}),
+        "closed": note(END_S + 2, "desk.1", "closed"),
     }
 
 
@@ -90,7 +91,9 @@ def doctored(notes, changes):
 
 LOST_IN_POSTCOPY = dict.fromkeys(["arrived", "checked", "moved", "has it", "remembers"])
 OF_AGENTS = [
-    ("the_record_is_whole", {"end": {"time": END_S + 50}}),
+    ("the_record_is_whole", {"end": {"time": END_S + 50}, "closed": {"time": END_S + 52}}),
+    ("the_record_is_whole", {"closed": {"time": END_S + 50}}),
+    ("the_record_is_whole", {"closed": None}),
     ("no_program_exits_by_itself", {"new": note(9, "b.1", "exit", program="agent", status=-6)}),
     ("an_ending_stands", {"remembers": {"outcome": None}}),
     ("an_ending_stands", {"remembers": {"outcome": "failed"}}),
@@ -102,6 +105,7 @@ OF_A_ROLLOUT = [
     ("no_vm_runs_twice", {"paused": {"time": 12.2}}),
     ("no_guest_reads_a_wrong_byte", {"checked": {"wrong": 1}}),
     ("only_a_power_cut_loses_a_vm", {"checked": None}),
+    ("only_a_power_cut_loses_a_vm", {"checked": {"time": END_S + 3}}),
     ("outcomes_say_where_the_vm_is", {"moved": {"outcome": "failed"}, "remembers": None}),
     ("outcomes_say_where_the_vm_is", {"has it": {"outcome": "lost"}}),
     ("outcomes_say_where_the_vm_is", {"arrived": None}),
@@ -149,6 +153,21 @@ def test_a_judge_passes_a_sound_record_and_each_promise_catches_a_doctored_one(
     for name, changes in doctorings:
         found = judge.breaches(story_of(doctored(sound(), changes)), promises)
         assert name in {breach.split(":")[0] for breach in found}, changes
+
+
+def test_a_source_may_lose_power_in_the_pause_before_it_has_recorded_the_move():
+    unseen = dict.fromkeys(["sends", "resumed", "arrived", "checked", "moved", "has it", "granted"])
+    unseen |= {"remembers": None, "waits": shown(13, "b.1", "destination", "a", "failed")}
+
+    def breaches(**changes):
+        story = story_of(doctored(a_rollout(), unseen | changes))
+        return list(fleet_judge.only_a_power_cut_loses_a_vm(story))
+
+    assert not breaches()
+    assert breaches(reboot=note(20, "a.1", "shutdown"))
+    assert breaches(paused={"time": 5})
+    assert breaches(waits=shown(13, "b.1", "destination", "c", "failed"))
+    assert breaches(discarded=note(13, "a.1", "discarded", vm="db1"))
 
 
 def test_entries_of_two_machines_are_in_order_only_if_the_round_trips_prove_it():

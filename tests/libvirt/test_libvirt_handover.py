@@ -10,6 +10,7 @@ import subprocess
 import time
 
 import pytest
+import suites
 import support.libvirt.basics
 from libvirt import Cloud, LoadedDomain, Move, VirshError
 from libvirt.vcpu_log import VcpuLog
@@ -62,6 +63,8 @@ def booted_with_a_hold(rig, cloud, hold):
     """The thread of its QEMU's migration waits for whoever listens at `hold`."""
     domain = LoadedDomain(cloud)
     shim = {"LD_PRELOAD": library(rig, "hold_qemus_migration.c"), "HOLD_QEMUS_MIGRATION": hold}
+    if suites.OWN.qemu != "7.2":  # QEMU 10 has taken the big lock by the time it says "device".
+        shim["HOLD_QEMUS_MIGRATION_IN_RAM"] = 1
     variables = "".join(f"<qemu:env name='{key}' value='{it}'/>" for key, it in shim.items())
     text, end = domain.template.read_text(), "</qemu:commandline>"
     domain.template = rig.directory / "domain.xml"

@@ -1,8 +1,10 @@
 """`pageferry check` tries the host's QEMU, and says of it what a VM would then find."""
 
 import json
+import subprocess
 
 import pytest
+import suites
 from qemu.versions import QEMU
 from support.qemu.builds import changed_qemu, qemu_without
 
@@ -10,17 +12,30 @@ pytestmark = pytest.mark.heavy
 
 SMALL_VM = "-m 16M -nodefaults -display none -machine memory-backend=ram"
 SMALL_VM += " -object memory-backend-memfd,id=ram,size=16M,share=on"
+# Debian 13's libvirt comes with a qemu.conf, so `check` would judge this machine's libvirt too.
+WITHOUT_LIBVIRT = (
+    "unshare",
+    "--mount",
+    "sh",
+    "-c",
+    'mount -t tmpfs none /etc/libvirt; exec "$@"',
+    "-",
+)
 
 
 @pytest.fixture
 def check(a, monkeypatch):
     """Returns the finding on a QEMU, and the last line of the text."""
 
+    def cli(*options):
+        command = a.cli_command("check", *options, "--config", a.config_file)
+        return subprocess.run([*WITHOUT_LIBVIRT, *command], capture_output=True, text=True)
+
     def run(program):
         monkeypatch.setenv("PAGEFERRY_QEMU", str(program))
-        checks = json.loads(a.cli("check", "--json", "--config", a.config_file).stdout)["checks"]
+        checks = json.loads(cli("--json").stdout)["checks"]
         (finding,) = (check for check in checks if check["name"] == "QEMU")
-        text = a.cli("check", "--config", a.config_file)
+        text = cli()
         assert text.returncode == (finding["level"] == "problem")
         assert not a.vms() and not a.migrations()
         return finding["level"], finding["detail"], text.stdout.splitlines()[-1]
@@ -49,7 +64,9 @@ def test_one_without_a_dirty_log(rig, check):
     assert verdict == "No problem found on this host, but not every move of a QEMU VM will work."
 
 
-@pytest.mark.parametrize("old, new", [("Debian 1:", "Vendor 1:"), ("+deb12", "ubuntu")])
+@pytest.mark.parametrize(
+    "old, new", [("Debian 1:", "Vendor 1:"), (f"+deb{suites.OWN.number}", "ubuntu")]
+)
 def test_the_log_of_a_vendors_build_is_not_believed(rig, check, old, new):
     level, detail, _ = check(changed_qemu(rig, old, new))
     assert level == "warning" and new in detail and "not known to be safe" in detail

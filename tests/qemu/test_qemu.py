@@ -7,7 +7,7 @@ import sys
 import pytest
 from qemu import FAULTS, Client, Shuttle, Site
 from qemu.monitor import Monitor, monitor_options
-from qemu.versions import QEMU
+from qemu.versions import QEMU_7_2
 from rig import procfs, wait_until
 from support.qemu.basics import SMALL, define
 
@@ -173,7 +173,7 @@ def test_a_destination_may_not_empty_the_file_of_a_running_vm(site):
     ],
 )
 def test_an_unsafe_qemu_is_refused_with_the_reason(rig, a, qemu, options, reason):
-    if reason == "has no file" and qemu != QEMU:
+    if reason == "has no file" and qemu != QEMU_7_2:
         pytest.skip("QEMU 10 gives shared anonymous memory a memfd, so it can be moved")
     (rig.directory / "balloon.cfg").write_text('[device]\ndriver = "virtio-balloon-pci"\n')
     (rig.directory / "disk").write_bytes(bytes(1 << 20))

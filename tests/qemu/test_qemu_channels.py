@@ -12,6 +12,7 @@ from qemu.versions import QEMU
 from rig import wait_until
 from rig.units import MiB
 from support.counting import Counting
+from support.qemu.virtqueue import set_up_queue
 from support.relay import Relay, final_memory
 from support.wire import Stage
 
@@ -70,11 +71,11 @@ class Port(Channel):
         qtest("outb", self.IO + 18, 3)
         qtest("outl", self.IO + 4, 1 << 1)  # It knows of several ports.
         qtest("outw", self.IO + 14, self.QUEUE)
-        qtest("outl", self.IO + 8, self.RING >> 12)
+        self.queue = set_up_queue(self.vm, self.IO, self.RING)
         qtest("outb", self.IO + 18, 7)
         qtest("writeq", self.RING, self.DATA)
         qtest("writel", self.RING + 8, self.BYTES)
-        qtest("writew", self.RING + 128 * 16 + 2, 1)
+        qtest("writew", self.queue.available, 1)
         qtest("outw", self.IO + 16, self.QUEUE)
         wait_until(self.has_data, "the port to write")
 
@@ -89,7 +90,7 @@ class Port(Channel):
             self.settle()
 
     def buffers_returned(self):
-        return struct.unpack_from("<H", self.ring(), 4096 + 2)[0]
+        return struct.unpack("<H", self.vm.read(self.queue.used, 2))[0]
 
     def await_buffer(self):
         wait_until(lambda: self.catch_up() or self.buffers_returned(), "the buffer to come back")
@@ -198,6 +199,7 @@ def complete(relay, a, b):
 def test_a_serial_port_whose_reader_lags_gives_a_buffer_back_once(rig, a, b, qemu, status):
     leaving, arriving = Port(rig, a, qemu), Port(rig, b, qemu, incoming=True)
     leaving.send_one_buffer()
+    arriving.queue = leaving.queue
     if status == "paused":
         leaving.vm.monitor.execute("stop")
     with saved(leaving.vm, a, b) as relay:

@@ -2,7 +2,6 @@
 
 import struct
 import uuid
-from pathlib import Path
 
 import pytest
 from qemu import versions
@@ -67,7 +66,7 @@ def set_variable(vm, name):
 def test_a_file_of_variables_is_written_only_after_the_handover(rig, a, b, monkeypatch, is_busy):
     disk = image(rig)
     qemu = versions.program("10", rig.programs)
-    monkeypatch.setenv("QEMU_MODULE_DIR", str(Path(qemu).parents[1] / "lib/x86_64-linux-gnu/qemu"))
+    monkeypatch.setenv("QEMU_MODULE_DIR", versions.modules_of(qemu))
     # QEMU 10.0 leaves part of each variable that it loads as malloc() gave it. This spoils that.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=1:glibc.malloc.tcache_count=0")
 

@@ -20,6 +20,7 @@ from rig import RigError, wait_until
 from rig.units import SMALL_PAGE, MiB
 from support.counting import KVM, Counting
 from support.qemu.log import NEW, OLD, SPOT, Move, set_msr, write_as_a_device, write_unlogged
+from support.qemu.virtqueue import set_up_queue
 from support.relay import Relay, final_memory
 from support.wire import Stage
 
@@ -311,14 +312,14 @@ class Balloon:
         for register, value in ((0x10, self.PORTS), (0x04, 5)):
             vm.qtest("outl", 0xCF8, 0x80002800 + register)
             vm.qtest("outl", 0xCFC, value)
-        vm.qtest("outl", self.PORTS + 8, self.RING // SMALL_PAGE)
+        self._queue = set_up_queue(vm, self.PORTS, self.RING)
         vm.qtest("outb", self.PORTS + 18, 7)
         vm.qtest("writel", self.PAGE_LIST, SPOT // SMALL_PAGE)
         vm.qtest("writeq", self.RING, self.PAGE_LIST)
         vm.qtest("writeq", self.RING + 8, 4)
 
     def discards_the_spot(self):
-        vm, offered, taken = self._vm, self.RING + 128 * 16 + 2, self.RING + SMALL_PAGE + 2
+        vm, offered, taken = self._vm, self._queue.available, self._queue.used
         self._given += 1
         vm.qtest("writew", offered, self._given)
         vm.qtest("outw", self.PORTS + 16, 0)

@@ -5,7 +5,7 @@ import os
 import socket
 
 import pytest
-from qemu.versions import QEMU
+from qemu.versions import QEMU_7_2
 from rig import RigError, wait_until
 from support.counting import KVM, Counting
 from support.qemu.log import NEW, SPOT, write_as_a_device
@@ -36,7 +36,7 @@ def set_capability(vm, name, state):
 def test_the_log_is_right_though_an_earlier_moves_settings_could_not_be_put_back(rig, a, b, qemu):
     """That move had no log, so it hid the backends from QEMU's."""
     vm = Counting(rig, a, qemu)
-    own = "compress" if qemu == QEMU else "xbzrle"
+    own = "compress" if qemu == QEMU_7_2 else "xbzrle"
     set_capability(vm, own, True)
     Counting(rig, b, qemu, incoming=True)
     with held_before_the_handover(a, b, passes=0):

@@ -4,11 +4,13 @@ import os
 from types import SimpleNamespace
 
 import pytest
+import suites
 from libvirt import Cloud, Move
 from libvirt.domain import EMULATOR
 from rig import wait_until
 from rig.units import MiB
 from support.fence.basics import ATTRIBUTE
+from support.known import KnownIssue, the_known_issue
 from support.qemu.survives import BARE
 
 pytestmark = pytest.mark.heavy
@@ -17,6 +19,12 @@ DISK = """<disk type='file'><source file='{}'><seclabel model='dac' relabel='no'
 <target dev='vda' bus='virtio'/></disk></devices>"""
 
 
+@pytest.mark.xfail(
+    suites.OWN.libvirt == 11,
+    reason="libvirtd 11.3 crashes when it is to resume a postcopy, also without pageferry",
+    raises=KnownIssue,
+    strict=True,
+)
 def test_a_postcopy_that_was_cut_is_resumed_though_its_source_is_stale(rig):
     cloud = Cloud(rig, qemu_user="root")  # QEMU 7.2's own postcopy needs that.
     alpha, beta = cloud.hosts("alpha", "beta")
@@ -40,6 +48,12 @@ def test_a_postcopy_that_was_cut_is_resumed_though_its_source_is_stale(rig):
     for host in alpha, beta:
         wait_until(lambda: "post-copy failed" in host.state("db1"), "libvirt to notice")
         wait_until(lambda: "postcopy-paused" in move.dialogue(host), "QEMU to notice")
-    Move(domain, alpha, beta, *flags, "--postcopy-resume", "--postcopy-bandwidth", 10000).succeed()
+    flags += "--postcopy-resume", "--postcopy-bandwidth", 10000
+    resumed = Move(domain, alpha, beta, *flags)
+    if resumed.process.wait() != 0:
+        wait_until(lambda: not beta.signal_libvirtd(0), "the crash that explains the failure")
+    with the_known_issue():
+        assert resumed.process.wait() == 0, resumed.said()
+    resumed.succeed()
     assert beta.state("db1") == "running (migrated)"
     assert "has a key from the agents" in beta.domain_log("db1")

@@ -4,6 +4,7 @@ stays and is told why."""
 import subprocess
 
 import pytest
+import suites
 from rig import RigError, wait_until
 from rig.process import Process
 from support.counting import Counting
@@ -19,7 +20,8 @@ from support.images import (
     move,
     write,
 )
-from support.qemu.machines import assert_moves, assert_stays, pair
+from support.known import KnownIssue, the_known_issue
+from support.qemu.machines import assert_moves, assert_stays, pair, verdict
 from support.qemu.settings import held_before_the_handover
 from support.qemu.storage import StoragePath
 
@@ -194,6 +196,12 @@ def test_any_qcow2_waits_until_its_tables_can_be_read_again(rig, a, b, qemu, kin
     assert bitmaps(back) == ({"since-monday": 2 * 65536} if kind == "with a bitmap" else {})
 
 
+@pytest.mark.xfail(
+    suites.OWN.number == 13,
+    reason="QEMU 10.0.13 holds the image's lock until it exits, so the VM arrives stopped",
+    raises=KnownIssue,
+    strict=True,
+)
 def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):
     base = image(rig, name="base")
     subprocess.run(["qemu-io", "-c", "write -P 0x5A 0 64k", base], check=True, capture_output=True)
@@ -202,8 +210,13 @@ def test_it_moves_after_a_stream_that_has_yet_to_be_dismissed(rig, a, b, qemu):
     execute("block-stream", {"device": "disk", "job-id": "pull", "auto-dismiss": False})
     wait_until(lambda: execute("query-jobs")[0]["status"] == "concluded", "the job to end")
     arriving = Counting(rig, b, qemu, *options, incoming=True)
-    assert_moves(a, b, arriving)
+    assert verdict(a, b).fits and move(a, b) == "completed"
+    if "arrived stopped" in (reason := a.status("db1").reason):
+        await_cont(arriving)
+    arriving.await_counting()
     assert holds_the_write(arriving)
+    with the_known_issue():
+        assert reason == ""
 
 
 def bitmaps(vm):

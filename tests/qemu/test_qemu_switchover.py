@@ -48,7 +48,7 @@ def leave_a_write_in_the_ring(vm):
     os.pwrite(vm.memory.fileno(), struct.pack("<I", 1), disk.REQUEST)
     os.pwrite(vm.memory.fileno(), struct.pack("<H", 1), disk.RING + 28)
     disk._asked = 1
-    vm.qtest("writew", disk.OFFERED, 1)
+    vm.qtest("writew", disk.rings.available, 1)
     return disk
 
 

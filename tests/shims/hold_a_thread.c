@@ -11,7 +11,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-// As in docs/vmm.md.
+// As in docs/formats.md.
 enum { kHeaderBytes = 8, kKindAt = 6, kDetach = 11 };
 
 static void hold_while(const char* variable) {

@@ -36,6 +36,7 @@ void* memset(void* to, int byte, size_t size) {
 
 void* memcpy(void*, const void*, size_t) __attribute__((alias("memmove")));
 void* __memcpy_chk(void*, const void*, size_t) __attribute__((alias("memmove")));
+void* __memmove_chk(void*, const void*, size_t) __attribute__((alias("memmove")));
 void* __memset_chk(void*, int, size_t) __attribute__((alias("memset")));
 
 int memcmp(const void* left, const void* right, size_t size) {
@@ -43,6 +44,13 @@ int memcmp(const void* left, const void* right, size_t size) {
     if (*a != *b) return *a - *b;
   }
   return 0;
+}
+
+void* memchr(const void* memory, int byte, size_t size) {
+  for (const char* at = memory; size--; ++at) {
+    if (*at == (char)byte) return (char*)at;
+  }
+  return NULL;
 }
 
 int strncmp(const char* a, const char* b, size_t size) {
@@ -57,7 +65,18 @@ char* strchrnul(const char* text, int letter) {
   return (char*)text;
 }
 
+char* strchr(const char* text, int letter) {
+  char* at = strchrnul(text, letter);
+  return *at == (char)letter ? at : NULL;
+}
+
 size_t strlen(const char* text) { return strchrnul(text, 0) - text; }
+
+size_t strspn(const char* text, const char* letters) {
+  size_t length = 0;
+  while (*strchrnul(letters, text[length])) ++length;
+  return length;
+}
 
 size_t strcspn(const char* text, const char* stops) {
   size_t length = 0;

@@ -378,7 +378,9 @@ class Episode:
                 return phase == "handover" and bool(self.hosts["source"].qemu(NAME))
 
         before = is_in_the_pause()
+        had_a_qemu = any(host.qemu(NAME) for host in self.hosts.values())
         call = self.call("third", "create", self.run.domain.xml())
+        call["had_a_qemu"] = had_a_qemu
         call["in_the_pause"] = bool(before and is_in_the_pause())
 
     def _order_postcopy(self):
@@ -487,7 +489,7 @@ class Episode:
                 return said, self.call("source", "domstate", NAME, note=False)["said"]
 
     def _bring_back(self, xml):
-        """As docs/libvirt.md says, under "When both QEMUs have died"."""
+        """As docs/recovery.md says, under "Trying again"."""
         agent, host = self.hosts["source"].agent, self.hosts["destination"]
         told, deadline = self.record.setdefault("brought_back", []), time.monotonic() + LONGEST_S
         (file := self.run.domain.cloud.storage / "kept.xml").write_text(xml)

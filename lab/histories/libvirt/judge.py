@@ -81,7 +81,8 @@ def one_runner(record):
 
 def never_lost(record):
     """P12, P74, P76, P77: under a real libvirtd no domain is lost, and a fault costs only time."""
-    if not _runner(record) and not _second_boots(record):
+    is_replaced = any(call["had_a_qemu"] for call in _second_boots(record))
+    if not _runner(record) and not is_replaced:
         last = [call["said"] for call in record["calls"] if call.get("is_the_last")]
         return f"{_brief(record['looks']['in the end'])}; `virsh resume` said {last}"
 

@@ -65,6 +65,9 @@ def run(play: Callable[[str | None, dict[str, Any]], Record]) -> int:
     for rule in judge.RULES:
         FORGERIES[rule](forged := copy.deepcopy(sound))
         results.append((f"{rule.__name__} fails on a doctored record", bool(rule(forged))))
+    FORGERIES[judge.never_lost](forged := copy.deepcopy(sound))
+    _call(forged, "third", "create", had_a_qemu=False)
+    results.append(("a boot after a loss does not excuse it", bool(judge.never_lost(forged))))
     for plant, plan, broken in PLANTS:
         results.append((f"{broken.__name__} fails on real harm", bool(broken(play(plant, plan)))))
     return verdicts.tell(results)

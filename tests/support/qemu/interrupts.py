@@ -3,7 +3,8 @@
 import os
 import struct
 
-from rig.units import SMALL_PAGE, MiB
+from rig.units import MiB
+from support.qemu.virtqueue import set_up_queue
 
 # A read of the first sector, and the lengths of the two parts of its answer.
 REQUESTS = {
@@ -16,14 +17,13 @@ class Disk:
     """Drives the controller in slot 5 as a legacy virtio device, which interrupts by its line."""
 
     PORTS, RING, REQUEST = 0xC000, 4 * MiB, 5 * MiB
-    OFFERED, DONE = RING + 256 * 16 + 2, RING + 2 * SMALL_PAGE + 2
 
     def __init__(self, vm, controller):
         self.vm, self._queue, self._asked = vm, 2 if controller == "scsi" else 0, 0
         self._configure(0x10, self.PORTS)
         self._configure(0x04, 7)
         vm.qtest("outw", self.PORTS + 14, self._queue)
-        vm.qtest("outl", self.PORTS + 8, self.RING // SMALL_PAGE)
+        self.rings = set_up_queue(vm, self.PORTS, self.RING)
         self._set_up_interrupts()
         vm.qtest("outb", self.PORTS + 18, 7)
         request, answers = REQUESTS[controller]
@@ -42,11 +42,11 @@ class Disk:
 
     def read_a_sector(self):
         self._asked += 1
-        self.vm.qtest("writew", self.OFFERED, self._asked)
+        self.vm.qtest("writew", self.rings.available, self._asked)
         self.vm.qtest("outw", self.PORTS + 16, self._queue)
 
     def is_done(self):
-        return self.vm.qtest("readw", self.DONE) == self._asked
+        return self.vm.qtest("readw", self.rings.used) == self._asked
 
     def has_interrupted(self):
         self.vm.qtest("outl", 0xCF8, 0x80002804)
