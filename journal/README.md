@@ -6,16 +6,16 @@ Why pageferry is built as it is, with the figures and the wrong turns. A page te
 ## Ten decisions
 | decision | its lesson |
 | --- | --- |
-| [Preemption](decisions/preemption.md) | A channel for faults gains nothing until the background copy is kept out of the link's queue. [QEMU's own](decisions/against-postcopy-preempt.md) has only the channel. |
-| [Grants](decisions/grants.md) | Let the receiver deal out shares of its link, and measure the link in one place: nine controls that corrected each other did worse. |
+| [Preemption](decisions/preemption.md) | A separate connection for faults gains nothing until the background copy is also kept out of the link's queue. [QEMU's `postcopy-preempt`](decisions/against-postcopy-preempt.md) has only the connection. |
+| [Grants](decisions/grants.md) | Let the destination give each source a share of its link, and measure the link in one place. Nine controls that corrected each other did worse. |
 | [The dirty log](decisions/dirty-log.md) | A database dirties every huge page, so only the VMM's log of 4 KiB blocks says what has changed, and the guest pays for each bit that is cleared. |
 | [Deltas](decisions/deltas.md) | Sending the few hundred bytes of a row in place of its block lets precopy converge, and the cheapest fault is one that never comes. |
-| [The direct path](decisions/direct-path.md) | Before you build a way round a lock, find out why it is held so long: the tail was in one overloaded lane. |
+| [The direct path](decisions/direct-path.md) | Before you build a way round a lock, measure where the slowest requests wait. Ours waited in one overloaded connection. |
 | [The ledger](decisions/ledger.md) | State that must outlive the agent belongs in memory that the VMM holds, since it then lasts exactly as long as the VM. |
-| [The handover under libvirt](decisions/libvirt-handover.md) | A manager acts on what it believes, so the VM changes hands only at the moment when libvirt thinks that it does. |
-| [The fence](decisions/fence.md) | Whether a VM has run elsewhere is a fact about its disks, and no talk between two hosts can stand in for a mark there. |
-| [The rounds over vCPUs](decisions/vcpu-rounds.md) | Most of QEMU's pause is one thread waking the others in turn, and not the work that they do. |
-| [One driver](decisions/one-driver.md) | A simulator is worth trusting only if it runs the very threads that ship, since a copy drifts. |
+| [The handover under libvirt](decisions/libvirt-handover.md) | libvirt acts on where it believes the VM to be, so the VM must change owner exactly when libvirt thinks that it does. |
+| [The fence](decisions/fence.md) | Whether a VM has run elsewhere is a fact about its disks, so it has to be recorded on those disks. No protocol between two hosts can see a boot on a third. |
+| [The rounds over vCPUs](decisions/vcpu-rounds.md) | With hundreds of vCPUs, most of QEMU's downtime goes on one thread waking each vCPU in turn, and not on the work that they do. |
+| [One driver](decisions/one-driver.md) | A simulator is worth trusting only if it runs the very threads that ship, since a copy of them drifts from the original. |
 
 ## The rest
 | | |

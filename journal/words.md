@@ -14,6 +14,8 @@
 | bulk ahead | The bulk that a fault finds queued on the link |
 | busy | The share of the link's rate that is used |
 | storm | Hundreds of vCPUs that fault at once |
+| ballast | Filler memory in a benchmark's VM: many regions [map one file](decisions/how-we-measure.md#ballast), so that 768 GiB fit on one machine |
+| the brief | The project's original statement of requirements. [promises-checked](measurements/promises-checked.md) lists what it promised |
 | must, aim | A scenario's limit that is a promise, and one that is a goal |
 | load | The load average of the machine that measured. Those machines are VMs, so their own *host* can hold them up too |
 | stand-in guest | [A process](../lab/guest/README.md) whose threads pose as vCPUs |

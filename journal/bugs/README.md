@@ -3,16 +3,17 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (89), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (50), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
+By area: [fleet](fleet/README.md) (141), [libvirt](libvirt/README.md) (68), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (89), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (51), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
 
+- [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](fleet/record-waits-for-abandon.md): open.
 - [Without a fence, an operator's false word runs a stale copy](ownership/false-word-is-believed.md): open.
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
-- [qemu-storage-daemon finishes a read after its queue has stopped](qemu/storage-daemon-writes-after-the-stop.md): open.
+- [A restart with a new `link.listen` can find its port still in use](service/new-address-is-still-in-use.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
@@ -51,7 +52,6 @@ By area: [fleet](fleet/README.md) (139), [libvirt](libvirt/README.md) (67), [own
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [A hostile host can put off another's reboot](security/hostile-host-puts-off-a-reboot.md): partly fixed.
 - [Any local user could keep a host from being rebooted](security/local-user-blocks-a-reboot.md): partly fixed.
-- [The tests had never run on Debian 13](tests/debian-13-had-never-run-the-tests.md): partly fixed.
 - [The judges excused too much, and blamed wrongly](tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](tests/random-checks-missed-the-worst-bugs.md): partly fixed.
 - [One poisoned page killed the source's agent, and every agent after it](transfer/a-poisoned-page-killed-every-agent.md): partly fixed.

@@ -7,13 +7,13 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [against-postcopy-preempt](against-postcopy-preempt.md): how this differs from QEMU's own second channel, with figures.
 - [grants](grants.md): a destination grants shares of its link, and one measure tells a slow link from a contended one.
 - [unread-bulk](unread-bulk.md): a bound on what a lane has yet to read, and faults that overtake it.
-- [chunk-size](chunk-size.md): a frame carries at most 256 KiB.
+- [chunk-size](chunk-size.md): a frame carries at most 256 KiB. *Partly replaced.*
 - [state-in-parts](state-in-parts.md): a large device state is split, so other VMs' faults can pass. *Partly replaced.*
 - [tcp-settings](tcp-settings.md): BBR, probes for lost tails and a warm-up, and moves between separate machines.
 - [default-rate](default-rate.md): `link.rate` comes from the interfaces that the agent listens on.
-- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry.
+- [tls-streams](tls-streams.md): OpenSSL with a faster cipher, and how much one core can carry. *Replaced.*
 - [own-tls-records](own-tls-records.md): sealing records without OpenSSL, the size of sends, and streaming stores.
-- [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs.
+- [batches-by-time](batches-by-time.md): 1 MiB at 100 Gbit, 256 patches, and what a wrong guess costs. *Partly replaced.*
 - [turns](turns.md): VMs that share a link go one heavy writer at a time.
 - [write-gate](write-gate.md): the bound on bulk is kept at each write, and when precopy may lead by more.
 - [vaes-without-avx512](vaes-without-avx512.md): calling ipsec-mb's VAES routines by name, since its own choice needs GFNI.
@@ -23,13 +23,13 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
 - [fingerprints](fingerprints.md): a keyed hash of each 4 KiB block finds the changes inside a huge page.
-- [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows.
+- [deltas](deltas.md): a block that has changed in part travels as a patch. Tags are kept at the source as far as memory allows. *Partly replaced.*
 - [one-read](one-read.md): copy, fingerprint and tags in one loop, and zeros that are only read.
 - [hash-pool](hash-pool.md): one pool of threads hashes for the whole host.
 - [clean-blocks](clean-blocks.md): when a block may be called clean, and when a failed log starts again.
-- [dirty-log](dirty-log.md): the VMM's log of written blocks, turned on with the second pass.
+- [dirty-log](dirty-log.md): the VMM's log of written blocks, and what collecting it costs the guest. *Partly replaced.*
 - [audit](audit.md): after each move the source reads what tracking had vouched for, so that a missed write is reported.
-- [when-the-log-starts](when-the-log-starts.md): at once, where comparing all memory would be much of the move.
+- [when-the-log-starts](when-the-log-starts.md): at once, where comparing all memory would be much of the move. *Replaced.*
 - [thin-vms](thin-vms.md): untouched memory stays unallocated, and pages arrive on their NUMA nodes.
 - [huge-thin-vm](huge-thin-vm.md): keeping the size of a 768 GiB VM out of its downtime and its faults. *Partly replaced.*
 - [ranges](ranges.md): clean memory is told, settled and opened in ranges, so the pause follows what is dirty.
@@ -51,7 +51,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [storm-order](storm-order.md): when hundreds of vCPUs fault at once, whole pages go in order of a deadline.
 - [fault-storms](fault-storms.md): a fault path that does not collapse under hundreds of vCPUs.
 - [stripes-and-rollback](stripes-and-rollback.md): after a rollback the library relays the faults that the older agent cannot hear.
-- [storm-locks](storm-locks.md): what a storm costs at the locks of both hosts, and what still misses.
+- [storm-locks](storm-locks.md): what a storm costs at the locks of both hosts, and what still misses. *Replaced.*
 - [levelling](levelling.md): why bulk sends whole pages, and not a part of each first.
 - [page-lending](page-lending.md): a vCPU may run on a few KiB while its huge page is on the way. It helps a storm, and hurts a database. *Partly replaced.*
 - [threads-and-polling](threads-and-polling.md): threads block, at real-time priority. *Partly replaced.*
@@ -65,11 +65,11 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [the-last-storms](the-last-storms.md): bulk rests in a burst of small pages, cheaper scattered blocks, and why crowd still misses.
 
 ## Surviving failures
-- [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere.
+- [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere. *Partly replaced.*
 - [fence-in-rbd](fence-in-rbd.md): the mark and a leased lock live in an RBD image's header.
 - [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
-- [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended.
-- [one-record-of-a-departure](one-record-of-a-departure.md): a host boots a VM that it has sent away only on a fact or an operator's word.
+- [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended. *Partly replaced.*
+- [one-record-of-a-departure](one-record-of-a-departure.md): a host boots a VM that it has sent away only on a fact or an operator's word. *Partly replaced.*
 - [pure-ownership](pure-ownership.md): who may run a VM is decided by pure functions on evidence, which the simulator runs.
 - [ledger](ledger.md): a migration's state is in shared memory that the VMM holds, and not on disk.
 - [asking-the-source](asking-the-source.md): a destination can only ask to cancel, and only an operator takes a VM over.
@@ -85,8 +85,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [metrics-and-reports](metrics-and-reports.md): measuring faults without slowing them.
 - [debrief](debrief.md): how each host comes to have the other's half of an explanation.
 - [packaging](packaging.md): systemd without root, launching VMMs, the watchdog and upgrades.
-- [one-release-back](one-release-back.md): today's programs work with the last release, and are tested against its real ones.
-- [held-back-work](held-back-work.md): features and speed work wait until the known bugs are fixed, and where they lie.
+- [one-release-back](one-release-back.md): today's programs work with the last release, and are tested against its real ones. *Partly replaced.*
+- [held-back-work](held-back-work.md): features and speed work wait until the known bugs are fixed, and where they lie. *Over.*
 - [porting-the-data-path](porting-the-data-path.md): how the speed work came back, and what merged cleanly and was wrong.
 - [cutting-transfer](cutting-transfer.md): precopy, the block table, one queue of pieces and the deltas each get a home.
 - [recut](recut.md): how the code was reorganised, with a table of old names and new.
@@ -95,7 +95,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## QEMU
 - [move-keys](move-keys.md): the agents agree on a key for each move, with which QEMU encrypts copied disks.
 - [qemu-adapter](qemu-adapter.md): a preloaded library moves an unmodified QEMU. *Partly replaced.*
-- [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it.
+- [qemu-dirty-log](qemu-dirty-log.md): reading QEMU's dirty log, and noticing when something has spoilt it. *Partly replaced.*
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
 - [stop-before-the-save](stop-before-the-save.md): the adapter stops the guest before QEMU's migration begins.
 - [comparing-disks](comparing-disks.md): how two hosts tell that they have the same disk.
@@ -105,7 +105,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [newer-qemus](newer-qemus.md): what QEMU 11 has changed, and which versions get the dirty log.
 - [facts-from-qemu](facts-from-qemu.md): QEMU tells its agent whether the guest runs, what blocks a move, and of every attempt.
 - [postcopy-by-the-managers-order](postcopy-by-the-managers-order.md): when precopy has done what it can, the agent has the manager order postcopy.
-- [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not.
+- [libvirt-proxy](libvirt-proxy.md): a thread in the path of libvirt's monitor, and how two hosts agree to use pageferry or not. *Partly replaced.*
 - [adopting-a-host](adopting-a-host.md): pageferry takes QEMU's own path, in steps that each leave a working QEMU.
 - [libvirt-library](libvirt-library.md): libvirt's own library keeps no deadlines, so the agent speaks its protocol.
 - [libvirt-handover](libvirt-handover.md): the source stays whole until libvirt says `cont` at the destination, or ends the source's QEMU.
@@ -120,7 +120,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [vhost-user](vhost-user.md): domains with vhost-user move whole before they run.
 
 ## The fleet
-- [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command.
+- [libvirt-drains](libvirt-drains.md): domains are listed from libvirtd's own files, and moved by the operator's command. *Partly replaced.*
 - [domain-fate](domain-fate.md): one rule says what has become of a domain, for every reader.
 - [fleet-state-and-fencing](fleet-state-and-fencing.md): etcd holds only what operators want, and a planner's orders expire. *Partly replaced.*
 - [typed-waits-in-the-fleet](typed-waits-in-the-fleet.md): the planner decides by enums, and one file reads the last release's sentences.
@@ -136,12 +136,12 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [fault-tests](fault-tests.md): a relay stops a migration at an exact point, and chaos changes its inputs in mid-move.
 - [one-driver](one-driver.md): the simulator runs the shipped threads on fibers, and predicts a move of 768 GiB.
 - [fuzzing-and-model](fuzzing-and-model.md): fuzzers, a model of the handover, and a review of TLS.
-- [safe-defaults](safe-defaults.md): which defaults trusted the network or another host, and why each changed or stays.
-- [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures.
+- [safe-defaults](safe-defaults.md): which defaults trusted the network or another host, and why each changed or stays. *Partly replaced.*
+- [seeds-and-figures](seeds-and-figures.md): tests have fixed seeds, a soak draws fresh ones, and a table guards the simulated figures. *Partly replaced.*
 - [one-queue](one-queue.md): every check of CI is a job in one queue, and where its minutes go.
 
 ## The lab's instruments
-- [how-we-measure](how-we-measure.md): ballast for 768 GiB on one machine, void runs, and telling a change from noise.
+- [how-we-measure](how-we-measure.md): filler memory (*ballast*) that fits 768 GiB on one machine, void runs, and telling a change from noise.
 - [guest-check-and-timing](guest-check-and-timing.md): how the stand-in guest checks every read and times every fault.
 - [guest-log-and-late-queries](guest-log-and-late-queries.md): its exact dirty log, and its count of late queries.
 - [database-benchmark](database-benchmark.md): SQLite on real KVM vCPUs, with no kernel.

@@ -1,5 +1,7 @@
 # A batch is bounded by its time on the link
 
+> **Partly replaced.** While no VM on the link can fault, a batch of precopy may now be [longer than this bound](long-frames-in-precopy.md).
+
 **Problem.** A batch had at most 64 doubtful blocks. It costs a turn on the link, system calls, wake-ups and an acknowledgement, however few bytes it has.
 At 100 Gbit that was one every 21 µs. A batch of row updates had about 20 KB, and 752 GiB of zeros took three million batches.
 

@@ -1,5 +1,8 @@
 # Deltas: where the tags live, and what makes a patch safe
 
+> **Partly replaced.** The source now keeps the tags of all of a VM, as far as half of the host's available memory allows. At 48 GiB, passes cleaned 3.1 to 5.0 million blocks a second
+> with tags kept, and 2.3 with tags asked for. Blocks of zeros take none, since the table stores how tags differ from theirs.
+
 **Problem.** A row update changes a few hundred bytes, and we sent 4 KiB. So SQLite, and the scenario small-updates, dirtied blocks faster than
 the link carried them, precopy could not converge, and the database stood still for a second or three of postcopy. To send less, the source has to
 know which parts of a block the destination already has.
@@ -10,9 +13,6 @@ reading of the block.
 
 **Choice.** Both, over one table of tags. The source keeps as many as fit in `migration.tag_memory`, by default those of 24 GiB, and asks for
 the rest. Keeping is clearly better where dirty blocks come by the million a second, and asking keeps a VM of 768 GiB within our limit on memory.
-
-> **The default has changed.** At 48 GiB, passes cleaned 3.1 to 5.0 million blocks a second with tags kept, and 2.3 with tags asked for. So the source now keeps them all,
-> as far as half of the host's available memory allows. Blocks of zeros take none, since the table stores how tags differ from theirs.
 
 [delta-trial](../measurements/delta-trial.md) has the size of slices and tags, rows that shift, compression and the review of the cryptography.
 

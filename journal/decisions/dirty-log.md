@@ -1,5 +1,7 @@
 # The VMM's dirty log
 
+> **Partly replaced.** The log is now on [from the first pass](log-from-the-start.md), and memory that is always rewritten is now found [by sampling](precopy-order.md).
+
 **Problem.** Our own write tracking sees whole huge pages, and a database dirties them all. So every pass, and postcopy
 too, had to hash all of memory to find the changes, and the database stood still meanwhile.
 
@@ -9,8 +11,6 @@ we can collect all of it or a part.
 
 **Choice.** The log comes on with the second pass. Memory that is always rewritten is never collected. After the pause
 the whole log is read at once. [short-passes](short-passes.md) tells how precopy ends.
-
-> **Partly replaced.** Rewritten memory is now found by sampling. See [precopy-order](precopy-order.md). The log is now on [from the first pass](log-from-the-start.md).
 
 Figures are from a 32-core EPYC VM whose host had other tenants. Scenarios ran with TLS, SQLite without, and none with
 page lending. [docs/performance.md](../../docs/performance.md) has those of the final code.

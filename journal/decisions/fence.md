@@ -1,5 +1,7 @@
 # A fence on shared storage
 
+> **Partly replaced.** A copy now gets its entry [before its guest runs](fence-entries.md), and not only at a migration's pause. [RBD images](fence-in-rbd.md) now have a fence too.
+
 ## The problem
 Whether a VM has run since a copy of it was paused is a fact about its disks. The agents inferred it from what two hosts happened to see, and each round of testing found another boot that they had missed.
 An independent test of 7d03e6b5 ran a VM twice in nine ways: by a boot on a third host (two), without a note, beside a paused VMM, by a restart after the handover (two), and by a wrong `take-over`, `take-back` and `retry`.

@@ -1,5 +1,7 @@
 # One guard for boots
 
+> **Partly replaced.** The rule is unchanged, but it has since become [pure functions in a folder of their own](boot-guard.md).
+
 **The problem.** The library had three checks of a boot and the agent three others. Each left something to the other, and testers found five ways between them: [at a move's end](../bugs/ownership/boot-as-a-move-ends.md), [after a restart](../bugs/ownership/boot-beside-an-unheard-vmm.md), [between two keepers](../bugs/ownership/boot-between-two-keepers.md), [at a destination without a VMM](../bugs/ownership/refusal-came-before-a-vmm-attached.md), and [a refusal that came too late](../bugs/ownership/refused-boot-destroyed-the-copy.md).
 
 **The choice.** Both call `check_may_boot`. A move's notice refuses a boot until the move has ended. The callers differ only over a notice whose VMM and keeper have gone: the agent counts it if it holds the paused copy itself or awaits the source's last word, and a library without an agent always does. So every ending takes the notice down, and so does an agent's start.

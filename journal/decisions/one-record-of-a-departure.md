@@ -1,5 +1,7 @@
 # One record of where a VM went
 
+> **Partly replaced.** A domain that has a disk and no fence is now [also refused while a host is silent](../bugs/ownership/unfenced-domain-starts-on-silence.md).
+
 **The problem.** A host knew where a VM had gone from three stores: a map in memory, a link written at some endings, and the history's open record. It asked that host about a boot, and took silence, an error or ten minutes for "no". Testers ran a VM without a fence twice [after `abandon`](../bugs/ownership/late-arrival-notes-no-departure.md), [after a late ending](../bugs/ownership/earlier-move-overwrites-a-departure.md), [beside a slow disk](../bugs/ownership/slow-disk-hides-a-running-vm.md) and [in several plainer ways](../bugs/ownership/restart-after-the-handover.md).
 
 **The choice.**

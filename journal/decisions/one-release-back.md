@@ -1,5 +1,7 @@
 # Work with the last release, and test against its real programs
 
+> **Partly replaced.** The policy stands, but the release is now the commit in [lab/RELEASE](../../lab/RELEASE), and no longer 7d03e6b5.
+
 ## The problem
 No commit had been called a release, so nothing could ever be deleted. Agents spoke wire versions 4 to 8, with four
 gates in the codec, a second form of `CleanRange`, and five flags in the handover for older peers and predecessors.

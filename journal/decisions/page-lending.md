@@ -11,7 +11,7 @@ is on the way.
 run the VM on transparent huge shmem, and let the kernel collapse small pages into huge ones.
 
 **Choice.** Small anonymous pages, because these VMs have to end on hugetlb. Lending is off by default: it shortens a
-storm of faults greatly, but a database is worse off with it. [docs/lending.md](../../docs/lending.md) says how it works.
+storm of faults greatly, but a database is worse off with it. [The code's README](../../src/core/lending/README.md) says how it works.
 
 ## Words
 | | |

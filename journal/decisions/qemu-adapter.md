@@ -2,7 +2,7 @@
 
 > **Partly replaced.** The adapter now takes [QEMU's dirty log](qemu-dirty-log.md),
 > [holds back a stray `cont`](qemu-gate.md), and [restores QEMU's settings](qemu-settings.md). For those it also calls
-> functions that QEMU exports.
+> functions that QEMU exports. It no longer "intercepts nothing": it wraps `pthread_create` and `open64`, and [changes how vCPUs are saved and loaded](vcpu-rounds.md).
 
 **Problem.** Only the process that maps guest memory can make a userfaultfd for it, so some code of ours has to run
 inside QEMU. It needs each memory backend's address and file, and the device state without RAM.

@@ -1,5 +1,7 @@
 # Taking QEMU's dirty log
 
+> **Partly replaced.** The log is now used on [more versions](newer-qemus.md) than two, and on [a vendor's build](unknown-qemus.md) that passes a trial.
+
 **Problem.** Under QEMU all memory was hashed after the pause, since a disk read with `cache=none` escapes the kernel's
 write tracking. QEMU knows every block that is written, but no monitor command hands that out. Also, the migration by
 which our adapter gets the device state ignores RAM, and yet took time in proportion to RAM with the guest stopped.

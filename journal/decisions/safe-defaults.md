@@ -1,5 +1,7 @@
 # Defaults that trust the network or another host
 
+> **Partly replaced.** Between adopted hosts, a move by QEMU's own migration no longer fails: it [gets a key from the agents](qemus-mover-under-a-key.md). And [private memory is now made shared](sharing-private-memory.md).
+
 **Problem.** A review listed what is unsafe under default settings. Two of those let memory travel in the clear, or let any host of the CA fill a waiting VMM, though no operator had asked for that.
 
 **Choice.** Those two now refuse, and each has one step that brings the old behaviour back. The others stay, for the reasons below.

@@ -1,5 +1,7 @@
 # Fixed seeds, a soak, and a table of figures
 
+> **Partly replaced.** The table of figures is no longer committed: it is [computed for two commits and compared](checks-for-many-authors.md).
+
 **Problem.** `./dev test` drew about 10,000 fresh seeds, so a newcomer's first run could fail for a bug that nobody had seen. Seeds that had once failed were mostly kept
 only in this journal. And figures had slipped between releases with no test to say at which commit, since timings on a shared machine cannot be asserted.
 

@@ -1,5 +1,7 @@
 # The dirty log starts at once where comparing all memory is dear
 
+> **Replaced.** The log is now always on [from the first pass](log-from-the-start.md). The rule below applies only if an operator lowers `migration.long_first_pass`.
+
 **Problem.** `full-size` took 87 to 94 s, and 127 s on four cores, where it sent 84 GB for 17 GB of data. The link needs 6 s for that data.
 [The log came on with the second pass](dirty-log.md#when-the-log-is-on), which therefore read all 768 GiB again.
 

@@ -3,6 +3,7 @@
 Each is of the commit that it names. [docs/performance.md](../../docs/performance.md) has the current figures.
 
 - [where-the-time-goes](where-the-time-goes.md): a fault, a move and a rollout at full size, each beside its limit.
+- [one-commits-figures](one-commits-figures.md): every scenario on fa98b1fa, beside the release and QEMU 10, with each must that is met or missed.
 - [known-bugs-of-17adea34](known-bugs-of-17adea34.md): a verdict on each bug that was known before the round of fixes.
 - [delta-trial](delta-trial.md): deltas on the memory of PostgreSQL and MariaDB: sizes, tags, a rolling search and compression, and a review of the cryptography.
 - [blackout](blackout.md): where the downtime goes, step by step.
@@ -36,3 +37,4 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [cures-from-the-other-side](cures-from-the-other-side.md): plain use of the cures of b1b81e6d's bugs, and a second reading of the tests that they restaged.
 - [data-path-against-the-release](data-path-against-the-release.md): five scenarios on the faster data path, in turn with b1b81e6d.
 - [power-cuts-on-separate-machines](power-cuts-on-separate-machines.md): rollouts and `virsh migrate` under power cuts, partitions and stepped clocks.
+- [a-first-reader](a-first-reader.md): what someone who had not read the code stumbled on in the guides and the architecture, and what was mended.

@@ -181,3 +181,82 @@ lend-storm-2m (4.87) and outrun (1.31 s), but not lend-database-2m (10.1 ms).
 
 - **Worse than [before](#with-whole-pages):** busy-2m's link is 93% busy where it was 97%, and it takes 4.6 and 3.7 cores. lend-database-2m's p99 was 3.4 ms.
 - big-database had a p99 of 2.7, 3.1 and 5.4 ms [before the link's control was replaced](../decisions/precopy-order.md). The cause of this run's 190 ms is not known.
+
+## The figures of 8d4960d
+These are of the older data path. Commit 8d4960d, on a VM with 32 AMD EPYC cores that ran nothing else, over the emulated link of 25 Gbit and 200 µs each way. Scenarios ran with TLS and SQLite
+without, and only the `lend-` scenarios lend pages. No run was left out, and all were right in every byte. **Most ran once, so no limit is shown to hold five times in a row, and several are missed.**
+"Held" is how long the cores together waited for the machine's own host during that group of runs.
+
+### SQLite on KVM
+[12 vCPUs in a VM of 12 GiB](../../lab/database/README.md). *Outage* is the time under a tenth of normal throughput, *slow* the time under half, and *lost* the work lost.
+pageferry's figures are the median and the worst of three runs, and QEMU's are of one. Held: 49 s in 264 for QEMU's runs and pageferry's first, and 12 s in 169 for the rest.
+
+| | | outage s | slow s | lost s | blackout ms | total s | link GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| uniform-2m | pageferry | 0.25 (0.27) | 1.04 (1.15) | 2.33 (2.46) | 26 (26) | 5.1 | 10.3 |
+| | QEMU's postcopy | 4.11 | 4.93 | 6.30 | 278 | 9.7 | 18.5 |
+| | QEMU's auto-converge | 0.98 | 5.21 | 6.08 | 286 | 11.9 | 22.0 |
+| skewed-2m | pageferry | 0.22 (0.27) | 0.60 (0.85) | 2.21 (2.42) | 25 (25) | 4.6 | 9.5 |
+| | QEMU's postcopy | 4.10 | 4.47 | 5.16 | 256 | 9.6 | 18.1 |
+| | QEMU's auto-converge | 0.35 | 1.48 | 2.67 | 273 | 9.2 | 17.4 |
+| skewed-1g | pageferry | **0.36 (0.78)** | 0.71 (1.12) | 2.29 (2.45) | 25 (28) | 4.7 | 9.5 |
+| | QEMU's auto-converge | 0.31 | 2.12 | 3.44 | 154 | 10.7 | 19.0 |
+
+On 1 GiB pages auto-converge had the shorter outage. On 2 MiB pages no vCPU waited for the network, and on 1 GiB the fault p99 was 6 to 8 ms. The aim of 0.05 s is missed: what is left
+is mostly [the dirty log's traps](../decisions/deltas.md#what-is-left-of-sqlites-outage). A plot, since redrawn, was of single runs of the same code on another machine, where auto-converge lost less work on skewed keys (1.2 s against 1.6).
+
+### Scenarios
+| scenario | fault p99 ms | slowest ms | blackout ms | late s | postcopy s | total s | musts missed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| *Held 21 s in 163* | | | | | | | |
+| busy-2m | 3.10 | 4.0 | 3.6 | 0 | 5.58 | 13.1 | most bulk ahead 3,118 KiB (3,072) |
+| small-updates | no faults | | 45 | 0.12 | 0.01 | 9.0 | |
+| logged-database-2m | 2.77 | 2.8 | 15 | 0.22 | 0.78 | 8.9 | |
+| logged-database-1g | 172 | 433 | 5.9 | 0.57 | 0.44 | 9.7 | slowest (348.6), late (0.5) |
+| outrun | 24 | 28 | 9.9 | 1.41 | 1.407 | 7.8 | postcopy (1.4) |
+| outrun-capped | no faults | | 18 | 3.79, the loader's | 0.004 | 10.5 | |
+| database-2m | 9.8 | 13 | 5.4 | 1.50 | 1.24 | 11.7 | |
+| lone-fault-2m | 2.25 | 3.7 | 4.1 | 0 | 5.93 | 6.5 | |
+| lone-fault-1g | 345.6 | 345.6 | 2.0 | | 2.81 | 3.1 | |
+| storm-2m | 194 | 199.4 | 7.8 | | 2.96 | 3.3 | |
+| *Held 12 s in 169, and 2 in 39* | | | | | | | |
+| small-updates | 5.34 | 6.1 | 43 | 0.18 | 0.01 | 8.8 | p99 (5) |
+| small-updates | 4.08 | 7.5 | 44 | 0.25 | 0.01 | 9.9 | local p99 5.02 (5) |
+| big-database | 190 | 227 | 45 | 0.45 | 0.62 | 29.4 | p99 (5), slowest (100), late (0.3) |
+| *Held 2 s in 94* | | | | | | | |
+| packet-busy-2m | 4.11 | 19 | 4.4 | 0 | 6.22 | 14.8 | link 86% busy (90) |
+| packet-lone-fault-1g | 348.2 | 348.2 | 2.1 | | 2.92 | 3.2 | |
+| packet-shallow | 3.51 | 4.1 | 2.4 | 0 | 3.01 | 3.3 | |
+| packet-lossy | 5.95 | 10 | 2.6 | 0 | 3.10 | 3.4 | |
+| packet-tenants | 20.6 | 53 | 3.6 | 0.03 | 5.83 | 13.0 | p99 (15) |
+| packet-priority | 27.4 | 36 | 3.1 | 0.06 | 5.64 | 12.1 | p99 (5) |
+| packet-three-sources | 5.14 | 6.1 | 2.5 | 0 | 5.92 | 6.2 | two VMs' p99 (5), link 70% busy (90) |
+| *Held 82 s in 168* | | | | | | | |
+| shared-link | 24.0 | 35 | 16 | 0.30 | 4.31 | 4.7 | p99 (5), link 68% busy, bulk ahead |
+| stuck-bulk | 6.36 | 10 | 3.9 | 0 | 4.01 | 4.3 | p99 (5) |
+| noisy-neighbours | 6.89 | 10 | 4.2 | 0 | 4.31 | 4.7 | p99 (5) |
+| lend-storm-2m | 6.05 | 7.0 | 5.0 | 0 | 3.05 | 3.3 | p99 (5) |
+| lend-database-2m | 13.2 | 338 | 5.4 | 1.78 | 1.49 | 10.4 | p99 (5) |
+
+The other nine scenarios were in that last group, and met their musts.
+
+- Some are [worse than on earlier commits](#against-8d4960d). The cause of big-database's 190 ms is not known.
+- At 25 Gbit the emulator of packets [falls behind too](../decisions/grants.md), which is part of the misses beside tenants.
+- The agent's extra memory was at most 262 MiB for VMs of up to 16 GiB, and 445 MiB for 48 GiB.
+
+### Workloads that nothing was tuned for
+[Five of small updates](../../lab/scenarios/untuned), once each. Held: 5 s in 97.
+
+| | with a log: faults | blackout ms | late s | without: fault p99 ms | postcopy s | late s |
+| --- | --- | --- | --- | --- | --- | --- |
+| counters | none | 23 | 0.002 | 2.9 | 0.21 | 0.19 |
+| rows-and-log | none | 15 | **0.62** | 3.6 | 0.67 | 0.25 |
+| wide-rows | none | 12 | 0.009 | 3.6 | 0.21 | 0.19 |
+| rows-1g | none | 24 | 0.03 | 177 | 0.19 | 0.17 |
+| rows-4k | none | 12 | 0 | 2.5 | 0.04 | 0.02 |
+
+rows-and-log is later with a log than without, though it never faults. We have not traced that; its one sequential writer probably falls behind on the log's traps.
+
+### What the simulator foretells
+small-updates needs no postcopy at 96 or 256 GiB; at 256 the move takes 165 s and the blackout 55 ms. The simulator takes deltas to be cheaper than they are, and did not finish this at 768 GiB.
+big-database at 768 GiB [has 8 s of postcopy with a log, and 17 s without](../decisions/precopy-order.md).

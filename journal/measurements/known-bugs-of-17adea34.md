@@ -41,7 +41,7 @@ What is *listed*, and what is left of one that is *partly mended*, is in [the kn
 | `check` misses that Nova's cores have changed | Listed | [adopting a host](../decisions/adopting-a-host.md) |
 | Memory that a move takes is not reserved or charged | Listed | [preallocated memory arrives thin](../bugs/libvirt/preallocated-memory-arrives-thin.md), [suspicions on security](suspicions-on-security.md) |
 | An expired certificate or a stepped clock freezes a cut postcopy | Partly mended | [expired certificate froze a postcopy](../bugs/transfer/expired-certificate-froze-a-postcopy.md). Left: an agent that restarts |
-| A kept domain is brought back on the wrong disks | Listed | [the guide](../../docs/runbook.md#trying-again). Not attempted |
+| A kept domain is brought back on the wrong disks | Listed | [the guide](../../docs/recovery.md#trying-again). Not attempted |
 | A short postcopy leaves Nova's instance in `ERROR` | Listed | [asking nova for postcopy](../decisions/asking-nova-for-postcopy.md). The race is Nova's |
 
 ## Wrong answers

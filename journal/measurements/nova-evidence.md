@@ -1,7 +1,7 @@
 # A rollout and faults on a real OpenStack
 
 Debian 12's OpenStack Zed and Ceph, libvirt 9.0 and QEMU 7.2, in [four containers](../../lab/nova/README.md), with guests of 256 MiB under TCG. The machine had a load of 100 to 450 on 32 cores, at times on only ten of them, so **the times here say little of speed**.
-The packages were built from 4c18672f, with the planner and the script of 573d882d put in. So each tool ran with `--packages`.
+The first runs' packages were built from 4c18672f, with the planner and the script of 573d882d put in. So each tool ran with `--packages`.
 
 ## The rollout
 `./dev demo nova` passed from start to end, with nobody touching it, in 13 minutes. The rollout took 3 of them: three hosts rebooted, and four moves, one for each instance.
@@ -76,14 +76,44 @@ The packages were built from 09badaf0, with the planner of 2651f590 put in.
 
 So here too, only the guest that outruns the link gains. The chaos made just three moves there, which killed the source's nova-compute at each moment. All passed, each with the guide's repair, and one of them had left the record at the source.
 
+## On a new machine
+A new Debian 12 machine ran the commands as `./dev`, which builds the packages and the roots. They had six to twelve cores (26 for the last 44 moves of `--clouds 3`), at a load of 40 to 270.
+
+| commit | command | result |
+| --- | --- | --- |
+| fa98b1fa | `./dev demo nova` | **Passed** in 29 minutes: 12 for the packages, 5 for the root and OpenStack, 4 for the rollout. Five moves, and 6,246 commits stored |
+| a1ed7711, with the check of Placement of 235a3d5d and the cache of b8f40cb9 | `./dev chaos nova` | The first 55 moves passed, in 28 minutes. It was then stopped to free its cores |
+| 235a3d5d | `./dev chaos nova --clouds 3` | **Failed** in one move of 100, for [a port that Nova had bound back](../bugs/fleet/port-rebound-after-the-repair.md). Of the others, 83 moved and 16 stayed, and 12 needed the repair. None ran twice, was lost or read a wrong byte |
+| 235a3d5d | `./dev demo nova --debian trixie` | **Failed** at its last check: the guest that should outrun the link moved without postcopy |
+
+In the last, the rollout had ended by itself, with three hosts rebooted and five moves, and the checks of hosts, connections and commits had passed.
+The agent asked for postcopy after 4.5 s, and libvirt showed the guest paused 0.3 s later, before Nova had answered the planner. We take it that the guest, short of cores, briefly wrote little enough for precopy to end.
+
+To test that, both demos ran once more on the same programs (df18e050), with all 32 cores and little other load. **Both passed:** Debian 12's with five moves and 21,537 commits, and Debian 13's with four and 33,055. That fits starvation, and does not prove it. Chaos was not repeated.
+
+The first demo's longest gaps, in ms, for QEMU's two moves and then pageferry's: Redis 1,134, 1,549 and 880; pgbench 471, 888 and 1,229; the pair 206 to 290, and 681 to 747.
+
+## Following the guide by hand
+A model that had read the lab's scripts, but none of the programs, typed the guides' commands on Debian 13's Nova with four running instances, from certificates to a patched cell. It left out the sysctl for huge pages, and gave the agents the lab's settings for a shared kernel.
+Unlike in the demo, the rollout made each instance's first move, and the reboot agent ran its own `apt-get`, against a folder with one newer package. All three hosts were upgraded and rebooted, no connection broke, and all 11,096 commits were stored.
+
+| it stumbled on | what changed |
+| --- | --- |
+| Nova answered 500 after step 1, until networks were listed. Only the lab had that step | The guide has it |
+| The first move of the busy guest made 122 passes, while the drain showed "waiting" and "about 4 s" | The status says "Nova is moving", and the guide how to force-complete it. **A first rollout thus needs watching** |
+| A host whose patch had failed showed only "rebooting" | The guide names the log |
+| The rollout counted 7 moves for 6 | [Cured](../bugs/fleet/one-ending-ends-two-moves-of-nova.md) |
+| A plain QEMU that is still arriving at a draining host is listed as "stays: Nova has no such instance on this host" | Nothing. That ends with its move |
+
 ## What the lab met in OpenStack
 | symptom | cause |
 | --- | --- |
 | "No valid host" for one of a pair, up to two minutes after the other has moved | The scheduler's list of each host's instances is stale until its next sync. The lab turns `track_instance_changes` off |
 | "No valid host" for all, just after `pageferry adopt` | A nova-compute that starts enables its service some seconds before it takes `COMPUTE_STATUS_DISABLED` off in Placement. The lab waits for both |
-| Every call about an instance gets 500 after Neutron's restart | Neutron 21.0.0 fails to list ports if that is its first query. The lab lists networks first |
+| Every call about an instance gets 500 after Neutron's restart | Neutron 21 and 26 fail to list ports if that is their first query. The guide lists networks first |
+| An instance has no network under Open vSwitch | Its tap was down. Our guess is that Open vSwitch, which rewrites a new tap's flags, undid libvirt's change. The lab sets such a tap up again |
 | A moved instance is in `ERROR` | [Neutron's race](../decisions/asking-nova-for-postcopy.md#instances-in-error-neutrons-race) |
 | No port can be plugged: "Read-only file system" | Given a namespace by path, systemd-nspawn mounts the machine's own /sys, and leaves /proc/sys/net read-only. It is now started inside that namespace |
 
 ## Grafana
-Neither Debian nor the conda-forge at hand has it, so nobody has seen the dashboard in a browser.
+We found no package of it in Debian or conda-forge, so nobody has seen the dashboard in a browser.

@@ -3,12 +3,100 @@
 **Problem.** Those who write the code are badly placed to say whether it keeps its promises, and a promise that is reworded later is easily kept.
 
 **Method.** Someone who had written none of the code [listed the 92 promises](#the-list) of commit 95c73a8. Others, who wrote none of the cures, ran
-[four recorded histories](../../lab/histories/README.md) on fresh seeds and held the records against that list. They cover 59 promises. The other 33 have only the project's own tests.
+[four recorded histories](../../lab/histories/README.md) on fresh seeds and held the records against that list. They cover 59 of those promises. The other 33 have only the project's own tests.
 
 **Result.** No history's usual draws have shown a wrong byte, or a VM that ran twice. Aimed ones did, from 95c73a8 to 5289c84: random faults
 seldom meet the worst bugs. So "held" says only that these runs showed no breach. [The known issues](../../docs/known-issues.md) are breaches too, whatever the tables say.
 
 ## Where it stands
+Someone who wrote none of the product listed the promises again, and ran all 21 runs of `./dev histories --minutes 5` twice, on six cores of a busy machine.
+[The checks between b1b81e6d and these](promises-under-failure.md) have a page of their own.
+
+**No byte was wrong, no confirmed write was lost, no VM ran twice, none was lost beyond what the promises allow, and no memory crossed the link in the clear.**
+The first run passed. The second, on the last programs, **did not pass**: three moves failed before their precopy, for reasons that the judge does not accept. Their VMs ran on at the source.
+
+| | fa98b1fa | 235a3d5d |
+| --- | --- | --- |
+| Seeds | 852038557 | 1976083 for libvirt, fleet and qemu, and 450119124 for the rest |
+| Runs at once | 3 | 9, and then 3 |
+| Runs that passed | 21 | **18** |
+| Agents: moves, faults, and millions of checked reads | 1,362; 2,311; 110 | 956; 1,678; 87 |
+| Barrages at a storm's peak, faults in the zeroing, and moves that awaited a turn | 41; 42; 73 | 50; 25; 79 |
+| Moves between releases, and rollbacks and upgrades in mid-move | 427; 156; 163 | 247; 106; 108 |
+| Second boots refused, and clean audits | 268; 682 | 135; 467 |
+| libvirt: moves, faults, and confirmed writes | 191; 336; 163,450 | 141; 234; 70,350 |
+| Of those moves: begun by QEMU's own migration, on RBD, of 64 vCPUs, and beside b1b81e6d | 36; 4; 30; 30 | 22; 9; 19; 19 |
+| Whole captures of the link | 191 | 141 |
+| qemu: moves, those compared byte for byte, and synced writes | 26; 16; 6,392 | 8; 2; 2,734 |
+| fleet: moves, faults, and reboots | 96; 26; 33 | 91; 27; 29 |
+| chaos: moves of `--peaks`, and of `--fast` | 76; 78 | 76; 76 |
+| Tests of the last release and of stored formats that passed | All 118 | The 34 of stored formats |
+
+On adb9b7d1, RBD had 28 more moves with 17 boots on a third host, and no alarm. Three of those captures had missed packets. Each judge passed its self-test on fa98b1fa or adb9b7d1.
+On 235a3d5d, `./dev soak` passed 23,980 fresh seeds of the simulator, of every family, and 16 runs of chaos. It played no chaos of QEMU, libvirt or the fleet.
+
+### The three alarms
+Each move's destination was an agent of b1b81e6d. The judge is unchanged, so all three can recur.
+
+| episode | alarm | cause |
+| --- | --- | --- |
+| `--mixed`, 450129125, move 10 | P48: the destination was out of reach for the `peer_timeout` of 1 s | The link had 20 Mbit, and a queue of 0.84 s. The destination had been told of 1,000 Mbit, and was sending a paused VM the other way, so its answers waited in that queue. That is inferred: lanes of the other move also heard nothing for 800 ms. The judge counts no queue as an outage |
+| `--mixed --shape turns`, 450136125, move 19 | P48 and P13: `--lend-pages` was refused | The destination was rolled back while its VMM waited. [The changelog](../../CHANGELOG.md) says that such a VMM cannot begin to lend, and the refusal says what to do. The judge lacks that case |
+| `--mixed --shape supervised`, 450137128, move 9 | P48, as the first | The checker's own mistake: the simulator's soak ran on the same cores, and `nice` does not reach across sessions. The first lane took 0.64 s to come up, and a `list` took 2 s. The rig stood still for up to 1 s at a time, but for less than half of this timeout. Without the soak, one replay had no alarm in 33 moves, though a seed does not fix the timing |
+
+Nine runs at once also starved the guest of `qemu`, which is why it made so few moves. No history judges a latency.
+
+### What the records also showed
+- **A refusal gives the wrong cause.** A paused domain on RBD was moved while its source's agent was stopped. libvirt ended the source's QEMU, and a third host then booted the domain, which the fence allows beside a paused guest.
+  The arriving copy rightly never ran, and the domain's log said that it was stale. But `virsh resume` there said that "its source has not handed it over", and the move was still open after three minutes. The runbook has the operator end that QEMU. Seen twice, and not mended.
+- **The fence on RBD admitted a boot only beside a guest that an order had paused.** All seven such records were read, since the judge asks the source's agent for the pause, and so cannot tell while that agent is stopped.
+- **The moment `resumed` can come early,** as `claim` can. One agent was therefore killed as a move began. Its QEMU had not yet attached again, and the domain went by QEMU's own migration, encrypted.
+
+### What is promised since b1b81e6d
+[The frozen list](#the-list) still applies. These promises are newer, or have changed.
+
+| promise | made in | a history | other checks |
+| --- | --- | --- | --- |
+| Every promise holds in a storm of faults | brief | `agents-peak`, `chaos-peaks`, but for latency | The scenarios time it |
+| And at 100 Gbit, and while huge pages are zeroed | CHANGELOG | `agents-fast`, `chaos-fast`, which cannot fill that link | The simulator; test_zeroing.py |
+| A move that awaits its turn sends nothing, and then ends (P94) | cli.md | `agents-turns` | test_turns.py |
+| A host sends and receives at most two VMs at a time | cli.md | None | test_turns.py; unit tests |
+| The audit reports a missed write, and nothing else (P93) | cli.md | All of the agents' | test_missed_writes.py |
+| The shorter pause loses no vCPU's state | CHANGELOG | `libvirt-vcpus`, for 64 vCPUs and not their MSRs | test_qemu_vcpu_rounds.py |
+| A VM on RBD has a fence (P95) | fence.md | `libvirt-rbd` | test_fence_on_rbd.py, which also has the blocklist |
+| A fallback to QEMU's own migration is encrypted (P79) | promises 7 | `libvirt-fallback`, `libvirt-hindered` | test_libvirt_kinds.py |
+| So are copied disks | CHANGELOG | None | test_libvirt_copied_disks.py |
+| Private memory moves on pageferry | compatibility.md | `libvirt-shared` | test_libvirt_kinds.py |
+| A disk on vhost-user survives a move | compatibility.md | None | test_libvirt_vhost_user.py |
+| Each VM's verdict is true | compatibility.md | None | test_libvirt_kinds.py |
+| b1b81e6d works as a peer and as a rollback | CHANGELOG | The five `agents-mixed`, and `libvirt-mixed`. None has its planner | test_release\*.py |
+| What b1b81e6d and earlier releases stored still opens | promises | The mixed runs, for b1b81e6d's histories and ledgers | test_stored\*.py, on files of four releases |
+| The reboot agent, "patched" only with a new kernel, and the pause for stalled guests | fleet.md | None | test_reboot_agent.py; unit tests |
+| Nova's instances neither run twice nor are lost | openstack.md | None | `./dev chaos nova`, outside CI |
+
+**Nothing checks** the fence on NFS or GFS2, a Linux guest on KVM, AppArmor in force, or a real link. No test has the fence on CephFS. No random faults meet copied disks or vhost-user.
+
+**Stated more strongly than the evidence.**
+- Promise 3's 5 ms, and its floor plus 5 ms, are missed by some scenarios that meet its conditions. That is a known issue, and the promise now points to it.
+- Its wire time plus 5 ms for a page of 1 GiB is missed at 100 Gbit: [fast-1g](one-commits-figures.md) takes 112 ms, and the wire 86.
+- Promise 6 said that a fence holds "whatever an operator says", and promise 7 named no limit. Both now link to the limits that limits.md and security.md already had.
+
+### Changed fault tests
+The same reader had written none of these.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 09badaf0 | Nova's judge mends no record if Nova had chosen no destination, and mends one that is wrong after a completed move | **Looser.** In the first case it also skipped the check of Placement. 235a3d5d puts that back. The second case had failed the run, and now has to end right after the guide's repair, which the same commit extends |
+| be36d443 | The histories' new variants | As strict for the older draws, though a seed now draws other episodes. **One new excuse was too wide:** on RBD, any boot that got in excused a lost domain. Since 8ec0c73a a QEMU must have been left. A capture that missed packets is counted, but fails no run |
+| 1baf998a, b8db42a4 | The test of vhost-user | Stricter. Every earlier step and assertion is kept |
+| 0e4b3fec | The judge for separate machines | Stricter: one more rule, and a later bound |
+| b8a4b52c | That judge excuses a VM whose source lost power in the pause before its station had seen the move | A new excuse, and a narrow one. The same loss was already excused once the station had seen the move. Four doctored records still fail |
+| 43c23fe2 | Without a shared truth, the stand-in guest makes up for at most 10 s | Every check is kept. The load is lighter only after a longer pause or a stepped clock |
+| cff28b0f, f494b820, 46b37fca, d149b55c | Staging for Debian 13 | As strict |
+| 4b79171a, d68bfd41 | A set-up waits only for its host, and Debian 13 may skip what needs QEMU 7.2 or libvirt 9 | The assertions are the same, and so are the skips on Debian 12 |
+| 7ea08d11 | Two tests are expected to fail on Debian 13 | As strict on Debian 12. On 13 each may fail only at its known issue |
+
+## The check on 39a1e39
 On 39a1e39 all four ran for ten minutes and the aimed draws for seven, once each, on sixteen cores of a crowded machine.
 In those runs no byte was wrong, no VM ran twice, and none was lost beyond what the promises allow. But the check **did not pass**: it met one known issue, and the judge raised two false alarms.
 

@@ -9,6 +9,8 @@ Clients record what they send and get back, and a judge reads only that record. 
 **Result.** No guest read a wrong byte, no confirmed write was lost, no fenced VM ran twice, no VM was lost beyond what the promises allow, and no memory crossed the link in the clear.
 One figure was wrong, and [is mended](../bugs/reporting/second-attempt-began-below-the-first.md). Two moves failed needlessly, and their VMs stayed. The first check **did not pass** as it stood: [each alarm](#every-alarm) is below.
 
+[The later checks](promises-checked.md#where-it-stands) are of fa98b1fa and 235a3d5d.
+
 ## The repeat on 15ebe16d
 All 21 runs were played once more, on fresh seeds: the agents' and chaos's for about 100 s each on 22 cores of their own, and the others for 3 to 4 minutes at a load of 70 to 240.
 

@@ -11,6 +11,22 @@ All ran on one machine of 32 cores. Separate machines were not borrowed for this
 **The method.** `./dev bench FILE --report` has the guest's own times, each agent's CPU time, and what `pageferry explain` measured of the link
 and of the ten slowest faults. The fleet's figures come from the hosts' records of `./dev bench fleet --keep-logs`, in hours of the fleet's own time.
 
+## One commit, measured whole: fa98b1fa
+Medians, with the worst in brackets, in turn with b1b81e6d. [one-commits-figures](one-commits-figures.md) has the method, every run and each miss.
+
+| job | b1b81e6d | fa98b1fa | limit | where the time goes, and what stands in the way |
+| --- | --- | --- | --- | --- |
+| thin-storm, p99 ms | 32 (34) | 4.1 (4.2) | 3.8 | Within a tenth of its limit |
+| small-page-storm, p99 ms | 19 (20) | 3.5 (4.0) | 3.6 for a bare server | At its limit |
+| full-size, p99 ms | 35 (40) | 2.2 (4.0), of 22 faults | 1.6 | Precopy converges, so there is no storm |
+| its pause, ms; its total, s | 28; 100 | 35; 35 | under 5; 12 | Not traced again |
+| full-size-rows, p99 ms | | no fault in four runs, and **7.2** in one | 1.6 | A lock at the destination 37%, and placing 23% |
+| crowd, p99 ms | 44 (45) | **50** (64) | 27 to 31 | The agent's own p99 is 38, of which 97% is behind other faults. [The rest is outside the agents](one-commits-figures.md#crowd) |
+| fast-move, total s | 5.4 (5.7) | 3.0 (3.2) | 2.1 | Computing: a first pass takes 3.3 cycles a byte at the source, on 7.2 of 8 cores |
+| fast-drain, total s | 7.8 (8.4) | 5.1 (6.0) | 2.0 | Not traced again |
+| SQLite's lost work, s | | 1.7 to 2.1 | 0.02, the pause | Precopy, in which the guest falls to about half its speed |
+| A rollout over 8,000 hosts, h | | 16.9, once | 11.5 | Not traced again. It had three failovers, at 250 times life's speed |
+
 ## After resting bulk, long frames in precopy and cheaper pieces: 2651f590
 In turn with b1b81e6d, three times each, on the same kind of machine and with the same two ciphers as below. Every run was right in every byte, and a star marks a void run.
 Rows that name a commit ran on that one, shortly before it was merged. The fleet was not run again.

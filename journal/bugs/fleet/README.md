@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [A port is bound back to the old host just after `mend-record` has run](port-rebound-after-the-repair.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
@@ -94,6 +95,7 @@
 | [An old move on a restored disk was called a loss of a later drain](old-open-record-called-a-loss.md) | fixed |
 | [A VM "may have been lost" because its destination's report was late](old-report-makes-a-false-loss.md) | fixed |
 | [`uncordon --forget` succeeded under a planner that cannot forget](older-planner-did-not-forget.md) | fixed |
+| [The end of one move of Nova's also ended that instance's next move](one-ending-ends-two-moves-of-nova.md) | fixed |
 | [One host could lock every host out of its cell](one-host-locks-a-cell-out.md) | fixed |
 | [`cordon` went to a host's former cell](order-goes-to-a-former-cell.md) | fixed |
 | [Both of an anti-affinity pair were sent to one host at once](pair-moved-to-one-host-at-once.md) | fixed |

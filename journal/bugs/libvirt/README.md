@@ -30,6 +30,7 @@
 | [A domain that the agent cannot look at passes for another](failed-look-passed-for-another-domain.md) | fixed |
 | [`pageferry migrate` said that a domain stays, and libvirt then moved it](failed-order-moved-the-domain.md) | fixed |
 | [A domain that would not resume held `virsh migrate` for ten minutes](failing-resume-held-virsh.md) | fixed |
+| [A domain that libvirtd had forgotten was listed, and held up a drain](forgotten-domain-was-listed.md) | fixed |
 | [One more failed move hid that a paused copy may be stale](later-failure-hid-a-stale-copy.md) | fixed |
 | [On libvirt 11.3, no move ran on pageferry, and each with --postcopy failed](libvirt-11-could-not-move.md) | fixed |
 | [Under libvirt 11, a paused domain's QEMU took disks that were not its own](libvirt-11-takes-the-disks.md) | fixed |

@@ -2,7 +2,7 @@
 
 **Fixed.** Cost: each QEMU has one more thread and one more connection to its agent, and sends a packet at each stop and start.
 
-Found by an independent tester. After the offer of a running domain, its `virsh` died or the source's libvirtd restarted, and then the destination's copy ended. libvirt leaves the domain paused until `virsh resume`, as [the guide](../../../docs/runbook.md#after-libvirt-lost-a-connection) says.
+Found by an independent tester. After the offer of a running domain, its `virsh` died or the source's libvirtd restarted, and then the destination's copy ended. libvirt leaves the domain paused until `virsh resume`, as [the guide](../../../docs/recovery.md#after-libvirt-lost-a-connection) says.
 But `status` said that it ran on at the source, and `list --vms` called every VM `running` that was at rest on the host. Nothing was lost.
 
 **Cause.** A move's record predicted whether the VM runs. Once libvirt has heard "completed", the adapter's `resume` leaves the running to libvirt, and succeeds. At that moment nobody can tell whether libvirt's `cont` will follow.

@@ -1,6 +1,6 @@
 # Over ssh, libvirt lost the reason for a refusal
 
-**Partly fixed.** The bug is libvirt's, and one setting of libvirt's avoids it. [The guide](../../../docs/libvirt.md#when-pageferry-cannot-carry-a-move) has that setting.
+**Partly fixed.** The bug is libvirt's, and one setting of libvirt's avoids it. [The runbook](../../../docs/runbook.md#a-migration-fails) has that setting.
 
 **How it showed.** With `--p2p` over `qemu+ssh`, virsh and Nova's log sometimes had only "End of file while reading data" for a move that pageferry had refused.
 

@@ -4,7 +4,7 @@
 
 Found by an independent tester of [`retry --to`](kept-vm-has-one-destination.md), which brought it. A destination has loaded the VM and has all its memory when it is cut off. The source's VMM dies, and `retry --to` moves the VM to a third host. The source is then powered off, before it could reach the first. A `take-over --source-is-powered-off` there was accepted, and the VM ran on both.
 
-The operator's word is true, so this is no exception to [promise 6](../../../docs/promises.md#the-seven). Only step 2 of [the runbook](../../../docs/runbook.md#taking-over), the look for writes and traffic since the pause, stood in the way.
+The operator's word is true, so this is no exception to [promise 6](../../../docs/promises.md#the-seven). Only step 2 of [the runbook](../../../docs/recovery.md#taking-over), the look for writes and traffic since the pause, stood in the way.
 
 **Cause.** Only the source knows of the new route. It tells the first host at the handover, and again after a loss of power, but neither helps while that is out of reach.
 

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [qemu-storage-daemon finishes a read after its queue has stopped](storage-daemon-writes-after-the-stop.md) | open |
 | [A guest was moved onto a base that differs between the samples](base-differs-between-the-samples.md) | partly fixed |
 | [A domain whose config drive was made anew could never move](config-drive-made-anew.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
@@ -86,6 +85,7 @@
 | [A user's `stop` just before the move's own aborted QEMU](stop-raced-the-save.md) | fixed |
 | [A `stop` during the switchover was undone](stop-was-undone.md) | fixed |
 | [A stopped QEMU wrote guest memory after its devices were saved](stopped-qemu-wrote-memory.md) | fixed |
+| [qemu-storage-daemon finished a read after its queue had stopped](storage-daemon-writes-after-the-stop.md) | fixed |
 | [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
 | [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |

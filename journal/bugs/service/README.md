@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [A restart with a new `link.listen` can find its port still in use](new-address-is-still-in-use.md) | open |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |

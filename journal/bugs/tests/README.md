@@ -5,11 +5,11 @@
 | bug | state |
 | --- | --- |
 | [The trial of the packages once found a domain not running](package-trial-found-a-domain-not-running.md) | open |
-| [The tests had never run on Debian 13](debian-13-had-never-run-the-tests.md) | partly fixed |
 | [The judges excused too much, and blamed wrongly](judges-excused-too-much.md) | partly fixed |
 | [No random check troubled the fence, restarted a VMM or powered a guest off](random-checks-missed-the-worst-bugs.md) | partly fixed |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
 | [The workload of chaos was made smaller after a seed had failed](chaos-workload-was-eased.md) | fixed |
+| [The tests had never run on Debian 13](debian-13-had-never-run-the-tests.md) | fixed |
 | [A test's dry run came before a base had been read](dry-run-came-before-a-base-was-read.md) | fixed |
 | [The fleet's benchmark paused itself over VMs that had never moved](fleet-benchmark-paused-itself.md) | fixed |
 | [The fleet's chaos missed the end of a move, and blamed the rollout's count](fleet-chaos-misses-an-ending.md) | fixed |
