@@ -16,6 +16,13 @@ from .pinger import Pinger
 
 Window = tuple[float, float]
 _ROLLOUT_S = 1800
+# The hosts have no way out, so there is nothing to upgrade. The patch tries to start a domain.
+_SET_PATCH = """
+echo '<domain type="qemu"><name>late</name><memory>65536</memory><os><type>hvm</type></os></domain>
+' >/etc/late.xml
+echo 'PATCH_COMMAND="virsh create /etc/late.xml >/etc/patched 2>&1; virsh destroy late || true"
+' >/etc/default/pageferry-reboot-agent
+"""
 
 
 def _window_of(move: Any) -> Window:
@@ -74,9 +81,7 @@ class Demo:
                 if left == right == site.server(self.pair[0])[HOST]:
                     together.append(left)
 
-        # The hosts have no way out, so there is nothing to upgrade.
-        patch = "echo 'PATCH_COMMAND=\"date >/etc/patched\"' >/etc/default/pageferry-reboot-agent"
-        site.on_each(lambda host: host.run(patch))
+        site.on_each(lambda host: host.run(_SET_PATCH))
         (watcher := threading.Thread(target=watch_the_pair, daemon=True)).start()
         try:
             site.follow(3)
@@ -92,7 +97,8 @@ class Demo:
         if any(service["status"] != "enabled" for service in services):
             raise RigError(f"Nova has a host disabled: {services}")
         for host in self.site.computes:
-            host.run("cat /etc/patched")
+            if "has been granted a reboot" not in (said := host.run("cat /etc/patched")):
+                raise RigError(f"the grant of {host.name} has not refused a start: {said}")
             if host.boots != 2:
                 raise RigError(f"{host.name} has rebooted {host.boots - 1} times")
 

@@ -15,6 +15,7 @@ from rig.process import PATIENCE_S, Process
 ADDRESSES = {"host-a": "192.0.2.1", "host-b": "192.0.2.2", "host-c": "192.0.2.3"}
 ADDRESSES["control"] = "192.0.2.9"
 _ASKS_FOR_A_REBOOT = 133  # systemd-nspawn's exit code.
+_BOOT_ID = "/proc/sys/kernel/random/boot_id"
 _DEVICES = ("/dev/userfaultfd", "/dev/cpu_dma_latency")
 
 
@@ -35,8 +36,10 @@ class Host(Machine):
         # As the kernel makes them. Binding ours would let the packages change who may use those.
         numbers = {path: os.stat(path).st_rdev for path in _DEVICES}
         boot = [f"c {at} 600 - - - {os.major(it)}:{os.minor(it)}" for at, it in numbers.items()]
-        # The agent's sandbox hides the boot id that a container is given.
-        boot.append("f /run/boot_id 644 - - - %b")
+        # The agent's sandbox would show it the machine's boot id, and libvirt's hook sees the
+        # container's. The hook ignores a grant of another boot, so both must see the same.
+        boot.append(f"C /run/boot_id - - - - {_BOOT_ID}")
+        sandbox = ["[Service]", f"BindReadOnlyPaths=/run/boot_id:{_BOOT_ID}"]
         names = [f"{address} {name}" for name, address in ADDRESSES.items()]
         files = {
             "hostname": [self.name],
@@ -44,11 +47,13 @@ class Host(Machine):
             "machine-id": [os.urandom(16).hex()],
             "resolv.conf": [],
             "tmpfiles.d/00-lab.conf": boot,
+            "systemd/system/pageferry-agent.service.d/lab.conf": sandbox,
         }
-        for folder in ("upper/etc/tmpfiles.d", "work", "root"):
+        for folder in ("work", "root"):
             (self._folder / folder).mkdir(parents=True)
         for name, lines in files.items():
-            (self._folder / "upper/etc" / name).write_text("".join(f"{it}\n" for it in lines))
+            (file := self._folder / "upper/etc" / name).parent.mkdir(parents=True, exist_ok=True)
+            file.write_text("".join(f"{it}\n" for it in lines))
 
     @property
     def pid(self) -> int:
