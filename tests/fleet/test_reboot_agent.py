@@ -7,7 +7,7 @@ import pytest
 from rig import wait_until
 from rig.process import Process
 from support import ROOT
-from support.fleets import start_fleet, status
+from support.fleets import give_back, patch, start_fleet, status
 
 pytestmark = pytest.mark.heavy
 
@@ -50,6 +50,32 @@ def test_a_host_is_patched_and_rebooted_once_and_only_in_a_rollout(rig):
         await_words(agent, "no rollout has given it a turn")
         assert not (run / "patched").exists()
     wait_until(lambda: status(plane)["rollout"]["state"] == "STATE_DONE", "the end", every=0.2)
+
+
+def test_a_host_whose_grant_went_back_during_its_patch_is_not_rebooted(rig):
+    plane, a, b = start_fleet(rig, {"a": [], "b": []})
+    agent, run = start_reboot_agent(rig, a, 1, "until [ -e patched ]; do sleep 0.1; done")
+    plane.ask("cordon", "b")
+    plane.ask("rollout", "start", "--detach")
+    await_words(agent, "patching it")
+
+    plane.ask("rollout", "abort")
+    give_back(a)
+    wait_until(lambda: plane.hosts()["a"]["state"] == "STATE_READY", "a's return", every=0.1)
+    a.vmms.boot("db", "16MiB")
+    (run / "patched").touch()
+
+    def has_asked_again():
+        assert not (run / "reboots").exists()
+        return "no rollout has given it a turn" in agent.log.read_text().partition("patching it")[2]
+
+    wait_until(has_asked_again, "a refusal", every=0.1)
+
+    plane.ask("uncordon", "b")
+    plane.ask("rollout", "start", "--detach")
+    patch(b)
+    assert agent.wait() == 0 and (run / "reboots").exists()
+    assert not a.vmms.needed()
 
 
 def test_a_host_takes_no_grant_from_a_planner_of_another_cell(rig):
