@@ -6,6 +6,7 @@
 #include "vmm/libvirt/departure.h"
 #include "vmm/libvirt/disk_copy.h"
 #include "vmm/libvirt/job_token.h"
+#include "vmm/libvirt/zero_sweeper.h"
 
 namespace pageferry::libvirt {
 
@@ -93,6 +94,7 @@ class Dialogue {
   DiskCopy disk_copy_{domain_, preferences_, logbook_};
   StreamKey stream_key_{domain_, preferences_};
   JobToken token_;
+  ZeroSweeper sweeper_;
   std::optional<Command> put_off_;  // Capabilities, which count if the token comes after them.
   std::optional<std::string> destination_;  // Of the descriptor that libvirt has named "migrate".
   std::unique_ptr<Departure> departure_;

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "pageferry.h"
 #include "vmm/facts/facts.h"
+#include "vmm/libvirt/backend_files.h"
 #include "vmm/libvirt/qmp.h"
 
 namespace pageferry::libvirt {
@@ -85,6 +86,9 @@ class Domain {
   virtual Result<> check_definition() = 0;
   // Whether the emulator has shared memory that the definition has private.
   virtual bool has_shared_private_memory() = 0;
+  // A memory backend is being plugged in. `is_shared_by_us` if the definition has it private.
+  virtual void note_backend(const std::string& id, bool is_shared_by_us) = 0;
+  virtual std::vector<BackendFile> backends_on_tmpfs() = 0;
   // As of the latest review(), prepare_to_leave() or await_vm(). Such a backend cannot wait for a
   // page.
   virtual bool has_vhost_user() = 0;
@@ -105,6 +109,8 @@ class Domain {
   // If the saved VM stays after all, it stays paused until libvirt's `cont`.
   virtual void leave_running_to_libvirt() = 0;
 
+  // libvirt is about to have a VM brought, by either mover or from a file.
+  virtual void expect_any_state() = 0;
   // Whether libvirt restores an image of await-domain's, which holds no VM, from this URI.
   virtual bool is_placeholder(const std::string& uri) = 0;
   // Listens at "host:port" in QEMU's place, until finish(). If the source's QEMU begins a stream

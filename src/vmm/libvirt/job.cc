@@ -40,13 +40,17 @@ void Job::end(bool yields) {
 
 // Whoever can reset the agents' port can keep a key away. So the narrower file counts only for what
 // nobody on the network has a say in.
-Permission permission_for(Domain& domain, const Preferences& preferences) {
-  const bool is_supported = preferences.check_flags() && !preferences.is_parallel() &&
-                            !domain.has_shared_private_memory() && !domain.has_vhost_user() &&
-                            domain.check_definition();
+Permission permission_for_domain(Domain& domain, bool calls_for_qemu) {
+  const bool is_supported =
+      !calls_for_qemu && !domain.has_shared_private_memory() && !domain.has_vhost_user();
   return {.is_given = domain.may_fall_back_in_the_clear() ||
                       (!is_supported && domain.may_send_unsupported_in_the_clear()),
           .file = is_supported ? kPermissionFile : kUnsupportedPermissionFile};
+}
+
+Permission permission_for(Domain& domain, const Preferences& preferences) {
+  return permission_for_domain(domain, !preferences.check_flags() || preferences.is_parallel() ||
+                                           !domain.check_definition());
 }
 
 void log_fallback(Domain& domain, std::string_view why) {

@@ -82,6 +82,9 @@ struct Permission {
   const char* file;  // The narrowest that would give it.
 };
 Permission permission_for(Domain& domain, const Preferences& preferences);
+// The same, for a caller that knows whether the definition or a flag calls for QEMU's own
+// migration.
+Permission permission_for_domain(Domain& domain, bool calls_for_qemu);
 
 // Says why in the domain's log.
 void log_fallback(Domain& domain, std::string_view why);

@@ -1,6 +1,7 @@
 #include "vmm/libvirt/launch.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -51,15 +52,17 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
     return exec_without_proxy(std::move(command), found.error().message);
   }
 
-  const Result<bool> shared = share_memory(command, SmallPages::of_this_host());
+  if (domain->incoming) admit_odd_dimms(command);
+  const Result<std::vector<std::string>> shared = share_memory(command, SmallPages::of_this_host());
   if (!shared) qemu::say({"the domain's memory stays private: ", shared.error().message});
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
-  qemu::preload(adapter, kOrders,
-                fmt::format("{} {} {:d} {} {} {} {:d}", domain->name, domain->ticket,
-                            domain->incoming, domain->listener, for_libvirt.ours.get(),
-                            for_adapter.ours.get(), shared.value_or(false)));
+  qemu::preload(
+      adapter, kOrders,
+      fmt::format("{} {} {:d} {} {} {} {}", domain->name, domain->ticket, domain->incoming,
+                  domain->listener, for_libvirt.ours.get(), for_adapter.ours.get(),
+                  fmt::join(shared.value_or(std::vector<std::string>()), " ")));
   return qemu::exec(std::move(command));
 }
 
@@ -68,9 +71,10 @@ std::optional<Orders> take_orders() {
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
   if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor >> orders.has_shared_memory)) {
+        orders.libvirt_monitor >> orders.adapter_monitor)) {
     return {};
   }
+  for (std::string id; text >> id;) orders.shared_backends.push_back(id);
   for (int fd : {domain.listener, orders.libvirt_monitor, orders.adapter_monitor}) {
     ::fcntl(fd, F_SETFD, FD_CLOEXEC);
   }

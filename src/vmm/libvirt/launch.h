@@ -14,7 +14,7 @@ struct Orders {
   DomainCommand domain;
   int libvirt_monitor = -1;  // Our end of the monitor that QEMU takes for libvirt's.
   int adapter_monitor = -1;
-  bool has_shared_memory = false;  // Though libvirt asked for private.
+  std::vector<std::string> shared_backends;  // The ids of those that libvirt asked to be private.
 };
 
 // For a domain that is booted or restored. It may wait for another host, for a few seconds.

@@ -8,6 +8,7 @@
 #include "os/wait.h"
 #include "vmm/libvirt/command_line.h"
 #include "vmm/libvirt/domain.h"
+#include "vmm/libvirt/virtio_mem_offer.h"
 #include "vmm/qemu/adapter.h"
 
 namespace pageferry::libvirt {
@@ -40,6 +41,7 @@ class ManagedVm final : private qemu::Manager {
   Result<uint64_t> prepare_to_leave(bool needs_no_log);
   bool forbid_pause();
   void leave_running_to_libvirt();
+  void expect_any_state();
   Result<> await_vm();
   void stop_waiting();
   void prepare_to_load();
@@ -72,6 +74,7 @@ class ManagedVm final : private qemu::Manager {
   Result<> check_movable();
   Result<> find_hazards();
   Review judge();
+  void change_offer(Result<> (VirtioMemOffer::*change)(qemu::Monitor&));
   // These two need the machine.
   Result<> look_for_vhost_user();
   vmm::Verdict judge_log(qemu::Machine& machine) const;
@@ -82,11 +85,12 @@ class ManagedVm final : private qemu::Manager {
   const qemu::LogTrust trust_ = qemu::LogTrust::after_trial();
   qemu::Gate gate_;
   qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
-  std::future<void> background_;  // It has the next four to itself.
+  std::future<void> background_;  // It has the next five to itself.
   Result<> opened_;
   std::optional<qemu::Monitor> monitor_;  // The machine's, which answers even if that is refused.
   std::unique_ptr<qemu::Adapter> adapter_;
   pageferry_vm* vm_ = nullptr;
+  VirtioMemOffer offer_;
   bool holds_discards_ = false;
   bool verifies_ = false;  // The latest move from here.
   Instant next_question_;

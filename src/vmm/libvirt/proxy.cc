@@ -12,6 +12,7 @@
 
 #include "os/descriptor.h"
 #include "vmm/libvirt/dialogue.h"
+#include "vmm/libvirt/discard_hook.h"
 #include "vmm/libvirt/key_folder.h"
 #include "vmm/libvirt/launch.h"
 #include "vmm/libvirt/line_socket.h"
@@ -32,11 +33,12 @@ class Proxy final : private Domain {
   explicit Proxy(const Orders& orders)
       : listener_(orders.domain.listener),
         qemu_socket_(orders.libvirt_monitor),
-        has_shared_memory_(orders.has_shared_memory),
+        has_shared_memory_(!orders.shared_backends.empty()),
         teller_(orders.domain.name),
         vm_(orders.domain, Fd(orders.adapter_monitor)),
         dialogue_(*this, orders.domain.incoming) {
     vm_.tell_through(teller_);
+    for (const std::string& id : orders.shared_backends) discard_as_private(id, true);
   }
 
   // Returns when QEMU has closed its monitor.
@@ -70,6 +72,10 @@ class Proxy final : private Domain {
   void drop_key(KeyUse use) override { key_for(use).drop(); }
   Result<> check_definition() override { return vm_.check_definition(); }
   bool has_shared_private_memory() override { return has_shared_memory_; }
+  void note_backend(const std::string& id, bool is_shared_by_us) override {
+    discard_as_private(id, is_shared_by_us);
+  }
+  std::vector<BackendFile> backends_on_tmpfs() override { return find_backends_on_tmpfs(); }
   bool has_vhost_user() override { return vm_.has_vhost_user(); }
   Result<> check_hazards() override { return vm_.check_hazards(); }
   bool review() override { return vm_.review(); }
@@ -82,6 +88,7 @@ class Proxy final : private Domain {
   }
   bool forbid_pause() override { return vm_.forbid_pause(); }
   void leave_running_to_libvirt() override { vm_.leave_running_to_libvirt(); }
+  void expect_any_state() override { vm_.expect_any_state(); }
   bool is_placeholder(const std::string& uri) override;
   Result<> listen(const std::string& address) override;
   Result<> await_vm() override;

@@ -15,12 +15,12 @@ constexpr SmallPages kReady{.has_folder = true, .available_bytes = 6 * kMiB};
 
 bool is_left_alone(const Words& command, SmallPages host) {
   Words copy = command;
-  return !share_memory(copy, host).value_or(false) && copy == command;
+  return share_memory(copy, host).value_or(Words()).empty() && copy == command;
 }
 
 TEST(Sharing, SmallPagesKeepTheirNameAndSize) {
   Words command{"qemu", "-object", kPlain};
-  ASSERT_TRUE(share_memory(command, kReady).value_or(false));
+  ASSERT_EQ(share_memory(command, kReady).value_or(Words()), Words{"pc.ram"});
   EXPECT_EQ(parse(command[2]), parse(R"({"qom-type":"memory-backend-file","id":"pc.ram",
       "mem-path":"/run/pageferry.memory","align":2097152,
       "size":4194304,"share":true,"x-use-canonical-path-for-ramblock-id":false})"));
@@ -41,6 +41,38 @@ TEST(Sharing, NothingIsSharedUnlessThatGetsTheDomainOntoPageferry) {
   EXPECT_TRUE(is_left_alone({"qemu", "-object", kHuge, "-object", kPlain}, {}));
   EXPECT_TRUE(
       is_left_alone({"qemu", "-object", kPlain, "-device", R"({"driver":"vfio-pci"})"}, kReady));
+}
+
+TEST(Sharing, SmallPagesStayPrivateWhereATouchCouldFailOrASnapshotWouldFillThem) {
+  SmallPages strict = kReady;
+  strict.forbids_overcommit = true;
+  EXPECT_TRUE(is_left_alone({"qemu", "-object", kPlain}, strict));
+  EXPECT_TRUE(is_left_alone({"qemu", "-object", kPlain, "-loadvm", "monday"}, kReady));
+}
+
+TEST(Sharing, APluggedBackendStaysPrivateIfItWouldAtAStart) {
+  for (const Json& option : {Json{{"reserve", false}}, Json{{"discard-data", true}}}) {
+    for (const char* backend : {kPlain, kHuge}) {
+      Json object = parse(backend);
+      object.update(option);
+      EXPECT_TRUE(is_left_alone({"qemu", "-object", to_line(object)}, kReady));
+      SmallPages host = kReady;
+      EXPECT_FALSE(share_backend(object, host));
+    }
+  }
+}
+
+TEST(Sharing, OnlyADimmOfAnOddSizeGetsAMemfdToArriveOn) {
+  const Words before{"-object", R"({"qom-type":"memory-backend-ram","id":"a","size":1048576})",
+                     "-object", R"({"qom-type":"memory-backend-ram","id":"b","size":2097152})",
+                     "-object", R"({"qom-type":"memory-backend-ram","id":"c","size":3145728})",
+                     "-device", R"({"driver":"pc-dimm","memdev":"b"})",
+                     "-device", R"({"driver":"pc-dimm","memdev":"c"})"};
+  Words after = before;
+  admit_odd_dimms(after);
+  EXPECT_EQ(text_in(parse(after[5]), "qom-type"), "memory-backend-memfd");
+  after[5] = before[5];
+  EXPECT_EQ(after, before);
 }
 
 TEST(Sharing, AUsersFileIsNeverWrittenTo) {

@@ -150,6 +150,9 @@ class TestDomain : private Domain {
   void drop_key(KeyUse use) override { calls_for(use).emplace_back("drop"); }
   Result<> check_definition() override { return definition; }
   bool has_shared_private_memory() override { return false; }
+  void note_backend(const std::string&, bool) override {}
+  std::vector<BackendFile> backends_on_tmpfs() override { return {}; }
+  void expect_any_state() override {}
   bool has_vhost_user() override { return uses_vhost_user; }
   Result<> check_hazards() override { return hazards; }
   bool may_fall_back_in_the_clear() override { return is_permitted; }

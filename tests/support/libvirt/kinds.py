@@ -88,7 +88,7 @@ def plug(domain, host, device):
     host.virsh(f"suspend {domain.name}; attach-device {domain.name} {xml}; resume {domain.name}")
 
 
-def moving(domain, source, destination, *flags, emulator=None):
+def moving(domain, source, destination, *flags, emulator=None, downtime_ms=60_000):
     """With `emulator`, the destination stands for a host that is adopted, or is not."""
     text = source.virsh("dumpxml", "--migratable", domain.name)
     if emulator:
@@ -98,7 +98,7 @@ def moving(domain, source, destination, *flags, emulator=None):
         text = text.replace(f"-on-{source.name}", f"-on-{destination.name}")
         flags += ("--copy-storage-all",)
     (xml := domain.cloud.storage / f"{domain.name}.xml").write_text(text)
-    source.virsh("migrate-setmaxdowntime", domain.name, 60_000)
+    source.virsh("migrate-setmaxdowntime", domain.name, downtime_ms)
     return Move(domain, source, destination, "--xml", xml, *flags)
 
 
