@@ -15,7 +15,7 @@ from rig import PROGRAMS, Rig
 pytest.register_assert_rewrite("support")
 
 from support.relay import Relay  # noqa: E402
-from support.released import programs, released  # noqa: E402, F401 (fixtures)
+from support.released import programs, released, wire_9_programs  # noqa: E402, F401 (fixtures)
 
 # Tests share the machine and may run under a sanitizer, so nothing here depends on being quick.
 PATIENT_AGENT = {

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import changes
 import soak
+import wire_9
 
 from . import ROOT
 from .costs import Costs, total
@@ -83,7 +84,8 @@ def builds(wanted: Sequence[Build]) -> Iterator[Job]:
         job = job._replace(width=_BUILD_SEATS)
         yield job._replace(repeat=f"{build.dev} build", variables=build.variables, compiles=True)
     # Without git's history there is no release to build, and its tests say so.
-    command = ["sh", "-c", '"$0" released || [ $? = 3 ]', _DEV]
+    both = '"$0" released && "$0" released "$1" || [ $? = 3 ]'
+    command = ["sh", "-c", both, _DEV, wire_9.RELEASE]
     job = _chore(RELEASED, "released", Cost(500, 1))
     yield job._replace(command=command, compiles=True, width=_BUILD_SEATS)
 
@@ -160,7 +162,7 @@ def _list_tests(build: Build, words: list[str], costs: Costs) -> tuple[list[_Tes
             test,
             build.cost_of(test, costs, Cost(20, 1) if "heavy" in traits else Cost(6, 0.5)),
             next((lane for trait, lane in _LANES.items() if trait in traits), Lane.SHARED),
-            "released" in traits,
+            "released" in traits or "wire_9_programs" in traits,
         )
         for test, traits in listed["tests"].items()
     ]

@@ -129,10 +129,10 @@ def test_whoever_cuts_the_agents_off_gets_no_disk_in_the_clear(rig):
         assert "the guest's kernel" in wiretap.take_secrets()
 
 
-def test_a_host_of_the_last_release_sends_disks_and_gets_them_only_by_permission(rig, programs):
+def test_a_host_of_b1b81e6d_sends_disks_and_gets_them_only_by_permission(rig, wire_9_programs):
     cloud, addresses = Cloud(rig), {"alpha": "10.1.0.1", "beta": "10.1.0.2"}
     for name, age in zip(addresses, ["released", "today"]):
-        with taken_from(rig, programs[age]):
+        with taken_from(rig, wire_9_programs[age]):
             cloud.members.append(LibvirtHost(cloud, name, addresses, None))
             cloud.members[-1].start()
     alpha, beta = cloud.members

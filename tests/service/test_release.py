@@ -167,9 +167,11 @@ def test_an_agent_is_replaced_in_mid_move(rig, programs, ages, at, point):
 
 @BOTH_WAYS
 @pytest.mark.parametrize("point", ["precopy", "load", "resume", "postcopy"])
-def test_todays_library_outlasts_an_agent_of_another_age_in_mid_move(rig, programs, ages, point):
+def test_todays_library_outlasts_an_agent_of_another_age_in_mid_move(
+    rig, wire_9_programs, ages, point
+):
     """The library has sixteen userfaultfds for stripes only if it began with today's agent."""
-    before, after = ages
+    programs, (before, after) = wire_9_programs, ages
     a, b = start_hosts(rig, programs, (before, before))
     move = Held(rig, programs, a, b, point, library="today")
     queues = procfs.descriptors(move.arriving.process.pid, "userfaultfd")

@@ -1,4 +1,4 @@
-"""Large batches and turns beside an agent of the last release, which knows neither."""
+"""Large batches and turns beside an agent of b1b81e6d, which knows neither."""
 
 import pytest
 from support import ENDLESS, QUERIES, assert_moved, spec
@@ -12,6 +12,11 @@ ROWS = QUERIES | {"record": "256B", "touches": 8, "ops_per_s": 5000}
 SPARSE = spec("512MiB", "2MiB", [ROWS], zero_fraction=0.5, dirty_log=True)
 # A frame that is too large ends its lane. No stall of the machine may look like that.
 FAST = {"link.rate": "100Gbit", "link.silence": "10s"}
+
+
+@pytest.fixture
+def programs(wire_9_programs):
+    return wire_9_programs
 
 
 def start_host(rig, folder, name, config=None):

@@ -65,7 +65,7 @@ def test_a_host_that_any_release_has_adopted_can_be_given_back(rig, file):
 
 def test_a_move_by_qemu_itself_stays_listed_through_an_upgrade_and_back(rig, programs):
     alpha, beta = start_hosts(rig, cloud := Cloud(rig), programs)
-    moved(booted(cloud), alpha, beta, "--parallel")
+    moved(booted(cloud), alpha, beta, "--compressed")
     wait_until(lambda: listed(alpha) == [("completed", "qemu")], "the release to list it")
     for age in ("today", "released"):
         install(alpha.agent, programs[age])

@@ -20,6 +20,11 @@ QUEUES, STRIPE = 16, 2 << 20  # In a region of up to 128 MiB.
 TWO_VCPUS = QUERIES | {"vcpus": 2}
 
 
+@pytest.fixture
+def programs(wire_9_programs):
+    return wire_9_programs
+
+
 def replace_agent(host, folder):
     install(host, folder)
     host.start()

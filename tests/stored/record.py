@@ -133,7 +133,7 @@ def attempts(rig, folder):
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
     (domain := LoadedDomain(cloud)).boot(alpha)
     alpha.virsh("migrate-setmaxdowntime", domain.name, 60_000)
-    Move(domain, alpha, beta, "--parallel").succeed()
+    Move(domain, alpha, beta, "--compressed").succeed()
     agent = alpha.agent
     wait_until(lambda: "OUTCOME_COMPLETED" in listing(agent), "its ending")
     assert agent.stop() == 0

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import wire_9
 from rig.rig import PROGRAMS
 from support import ROOT
 
@@ -14,16 +15,27 @@ BOTH_WAYS = pytest.mark.parametrize(
 )
 
 
-@pytest.fixture(scope="session")
-def released():
-    """That release's checkout, built. PAGEFERRY_RELEASED may name one that is built already."""
-    if folder := os.environ.get("PAGEFERRY_RELEASED"):
+def _build(variable, *commit):
+    if folder := os.environ.get(variable):
         return Path(folder)
-    built = subprocess.run([ROOT / "dev", "released"], capture_output=True, text=True)
+    built = subprocess.run([ROOT / "dev", "released", *commit], capture_output=True, text=True)
     if built.returncode == 3:
         pytest.skip(built.stderr.strip())
     assert built.returncode == 0, built.stderr
     return Path(built.stdout.splitlines()[-1])
+
+
+@pytest.fixture(scope="session")
+def released():
+    """That release's checkout, built. PAGEFERRY_RELEASED may name one that is built already."""
+    return _build("PAGEFERRY_RELEASED")
+
+
+@pytest.fixture(scope="session")
+def wire_9_programs():
+    """As `programs`, with the release before it, for the code that serves only that."""
+    older = _build("PAGEFERRY_WIRE_9_RELEASE", wire_9.RELEASE)
+    return {"released": older / "build/release/bin", "today": PROGRAMS}
 
 
 @pytest.fixture
