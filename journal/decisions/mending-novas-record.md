@@ -18,7 +18,7 @@ The script sends the destination the call `post_live_migration_at_destination`, 
 For an instance that has stayed, it deletes the destination's port binding and gives the allocation back. These are Nova's inner interfaces, which may change with any release.
 
 It does not take the operator's word for where the domain runs, and asks both nova-computes. Our first guess was that a refusal of `get_instance_diagnostics` names the domain's state. It names the state in Nova's database.
-So `get_console_output` tells whether there is a domain, and the diagnostics whether that runs. A domain that is paused or shut off at either end stops the script, since a move may still be under way.
+So `get_console_output` tells whether there is a domain, and the diagnostics whether that runs. A domain at both ends stops the script, since a move may still be under way. One that is paused at only one end [is mended](../bugs/fleet/mend-record-misread-the-state.md).
 
 Nova's `rollback_live_migration_at_destination` would also remove the folder that is left. We did not try it: it destroys the domain on that host, and can delete disks.
 
