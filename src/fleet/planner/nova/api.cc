@@ -7,6 +7,7 @@
 #include <set>
 
 #include "daemon/printable.h"
+#include "net/endpoint.h"
 #include "os/fd.h"
 #include "os/wait.h"
 
@@ -46,20 +47,27 @@ Result<Json> read_credential(const std::filesystem::path& file) {
 
 Result<httplib::Response> send(const char* method, const std::string& url, const Json& body,
                                httplib::Headers headers = {}) try {
-  size_t slash = url.find('/', url.find("//") + 2);
-  std::string server = url.substr(0, slash);
-  httplib::Client client(server);
-  client.set_url_encode(false);
-  client.set_connection_timeout(kPatience);
-  client.set_read_timeout(kPatience);
+  const size_t begin = url.find("//") + 2;
+  const size_t slash = url.find('/', begin);
+  const std::string server = url.substr(0, slash);
+  // httplib's own parser takes no IPv6 address that has a letter.
+  const bool is_secure = url.starts_with("https://");
+  const HostPort peer = PF_TRY(parse_host_port(server.substr(begin), is_secure ? 443 : 80));
+  const std::unique_ptr<httplib::ClientImpl> client =
+      is_secure ? std::make_unique<httplib::SSLClient>(peer.host, peer.port)
+                : std::make_unique<httplib::ClientImpl>(peer.host, peer.port);
+  client->set_url_encode(false);
+  client->set_connection_timeout(kPatience);
+  client->set_read_timeout(kPatience);
   httplib::Request request;
   request.method = method;
   request.path = url.substr(slash);
   request.headers = std::move(headers);
+  request.set_header("Host", server.substr(begin));
   request.set_header("Accept", "application/json");
   request.set_header("Content-Type", "application/json");
   if (!body.is_null()) request.body = body.dump();
-  httplib::Result answer = client.send(request);
+  httplib::Result answer = client->send(request);
   if (!answer) return fail("calling {} failed: {}", server, httplib::to_string(answer.error()));
   return *answer;
 } catch (const std::logic_error&) {
