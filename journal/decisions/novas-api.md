@@ -32,6 +32,8 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 | we assume | where | |
 | --- | --- | --- |
 | `GET /servers/detail?all_tenants=1&host=H` lists all projects' instances there. Without the right, Nova drops the filter and the fields `OS-EXT-SRV-ATTR:*` silently, so an instance without them is an error | Ref `servers.inc` | Seen with the right, recalled without |
+| That list leaves soft-deleted instances out, unless it has `soft_deleted=1` | `db/main/api.py`, `instance_get_all_by_filters_sort` | Read and seen |
+| An instance shows `locked`, but not by whom. The filter `locked_by` takes `admin` and `owner`. An administrator of the instance's own project locks as its owner. Only an administrator can undo an administrator's lock, or act on a locked instance | `compute/api.py`, `lock` and `check_instance_lock`; `api/openstack/compute/lock_server.py` | Read, and the filters are seen |
 | A filtered list of instances or migrations [leaves out a cell that fails](../bugs/fleet/failing-cell-passed-for-an-empty-host.md), and still answers 200 | `compute/multi_cell_list.py` | Read. With the cell's grant revoked, Zed gave 500 for both lists, and `UNKNOWN` for the service |
 | A page is full exactly if it has `servers_links`. The next has `marker=` the last id | `api/openstack/common.py`, `_get_collection_links` | Read and seen |
 | `OS-EXT-SRV-ATTR:instance_name` is libvirt's name, and `:host` is the service's host | Ref `servers.inc` | Seen |
@@ -42,8 +44,8 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 ## A migration's states
 | we assume | where | |
 | --- | --- | --- |
-| `GET /os-migrations` lists the latest first, and takes `limit`, `instance_uuid`, `migration_type` and `source_compute`. `host` matches either end. Only the first page is needed | Ref `os-migrations.inc`; `db/main/api.py`, `migration_get_all_by_filters` | Read |
-| `completed`, `error`, `failed` and `cancelled` end a live migration, and `confirmed`, `reverted` and `done` the other kinds. All else is open, such as `accepted`, `queued`, `preparing`, `running` and `running (post-copy)`. The reference has no list | `virt/libvirt/migration.py`; `compute/manager.py` | Those of live migrations are seen, the others recalled |
+| `GET /os-migrations` lists the latest first, and takes `limit`, `status`, `instance_uuid`, `migration_type` and `source_compute`. `host` matches either end. An unconfirmed resize may be beyond the first page, and is then asked for by its status | Ref `os-migrations.inc`; `db/main/api.py`, `migration_get_all_by_filters` | Read |
+| The statuses are those in `src/fleet/nova_states.cc`. The reference has no list | Each assignment in `compute`, `conductor` and `virt/libvirt` | Read. Those of live migrations, and `finished`, are seen |
 | If the scheduler finds no host, the record is `error` with no `dest_compute`, and the instance is `ACTIVE` with no task | `conductor/manager.py`, `_live_migrate` | Seen |
 | The instance gets its new host and loses its task before the source has cleaned up. The record is `completed` only after that | `compute/manager.py`, `_post_live_migration` | Read |
 | A record can stay open for good, if a nova-compute is killed. We wait two minutes for one whose instance has no task | | Recalled |

@@ -97,6 +97,8 @@ class Cloud(Site):
         """Follows the guide until Nova's moves run on pageferry."""
         self._start_cell(packages)
         self.follow(1, 2)
+        # So that pageferry also moves the instances of an ordinary flavour.
+        self.on_each(lambda host: host.run("systemctl enable --now run-pageferry.memory.mount"))
         self.await_hosts()
 
     def _start_cell(self, packages: Path) -> None:

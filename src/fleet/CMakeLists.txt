@@ -4,7 +4,8 @@ find_package(CLI11 REQUIRED)
 # The decisions. They have no sockets, threads or clock.
 pageferry_library(fleet
   SOURCES placer.cc released.cc cell.cc cell_claims.cc cell_judge.cc cell_marks.cc cell_moves.cc
-    cell_nova.cc cell_rollout.cc cell_stalls.cc cell_status.cc cell_witnesses.cc clocks.cc fate.cc host.cc
+    cell_nova.cc cell_nova_holds.cc cell_rollout.cc cell_stalls.cc cell_status.cc cell_witnesses.cc
+    clocks.cc fate.cc host.cc nova_states.cc
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 
 pageferry_test(fleet

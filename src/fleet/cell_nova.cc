@@ -4,10 +4,13 @@
 // else has begun. The cell's own plans for such a VM are never ordered. They only hold room, so
 // that a rollout takes no more hosts out than the others can make up for.
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "fleet/cell.h"
 #include "fleet/marks.h"
+#include "fleet/nova_states.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -18,23 +21,10 @@ using enum NovaService::Status;
 constexpr Duration kBetweenRounds = 1s;
 // A region's list of services is long. Hosts that await nothing are looked at as rarely.
 constexpr Duration kBetweenLists = 1min;
-// A nova-compute that is killed after the instance has moved leaves its migration open for good.
-constexpr Duration kTimeToCleanUp = 2min;
-// An upgraded nova-compute writes its new version once while it starts, and may yet die.
-constexpr int kChangesThatProveAHeartbeat = 2;
+// Many hosts may have an obstacle, and a long round would hold up each grant.
+constexpr Duration kBetweenLooksAtAnObstacle = 10s;
+constexpr size_t kObstaclesInARound = 2;
 constexpr const char* kNovasChoice = "a host of Nova's choice";
-
-void note_service(Host& host, const NovaServices& services) {
-  auto found = services.find(host.name);
-  for (const std::string& name : host.certified_names) {
-    if (found == services.end()) found = services.find(name);
-  }
-  // An instance that is on its way has to be followed to the end.
-  if (found == services.end() && host.nova && !host.nova->moves.empty()) return;
-  if (found == services.end()) return host.nova.reset();
-  if (!host.nova || host.nova->name != found->first) host.nova = {.name = found->first};
-  host.nova->service = found->second;
-}
 
 void note_pulse(NovaRecord::Pulse& pulse, const NovaHost& host) {
   const auto before = std::exchange(pulse.heartbeat, host.service.heartbeat);
@@ -65,78 +55,148 @@ const NovaInstance* find_instance(const Host& host, const std::string& domain) {
   return found == instances.end() ? nullptr : &*found;
 }
 
-// What Nova has yet to do for a disabled host that has no VM, or nothing.
-std::string unfinished_work(const NovaRecord& record) {
-  if (!record.moves.empty())
-    return "Nova has yet to finish the move of " + record.moves.begin()->second.domain;
-  if (!record.while_disabled->arriving.empty())
-    return fmt::format("Nova is moving {} to it", record.while_disabled->arriving.front());
-  for (const NovaInstance& instance : record.while_disabled->instances) {
-    if (instance.has_task || instance.is_powered)
-      return fmt::format("Nova still has {} there, as {}", instance.id, instance.status);
-  }
-  return "";
-}
-
 bool has_told_of_a_move(const Host& host, const std::string& domain, Instant since) {
   auto is_it = [&](const Ended& one) { return one.vm == domain && one.at >= since; };
   return std::ranges::any_of(host.ended, is_it) ||
          std::ranges::count(host.migrations, domain, &v1::Migration::vm) > 0;
 }
 
-// What an operator has to put right in Nova after that ending, if anything.
-std::string alarm_of(const Hosts& hosts, const Host& host, const NovaRecord::Move& move,
-                     const NovaEnding& ending) {
-  if (ending.is_in_error) {
-    return fmt::format("Nova has left {} in ERROR after its move from {}: {}", move.domain,
-                       host.name, ending.reason);
-  }
-  // So it is if the source's nova-compute dies at the end of a move.
-  if (ending.kind != kFailed || host.find(move.domain) != nullptr) return "";
-  for (const auto& [name, other] : hosts) {
-    if (other.find(move.domain) != nullptr)
-      return fmt::format("Nova still has {} on {}, but it is on {}", move.domain, host.name, name);
-  }
-  return "";
-}
-
 }  // namespace
 
-std::optional<NovaErrands> Cell::take_nova_errands() {
-  if (!is_deciding() || now_ < next_nova_round_) return {};
-  NovaErrands errands{.term = term_, .lists_services = now_ >= next_nova_list_};
-  for (auto& [name, host] : hosts_) {
-    errands.lists_services |= !host.was_sought_at_nova;
-    const v1::Mark& mark = mark_of(intent_, name);
-    if (!host.nova || mark.version() > safe_ || !has_errand_at_nova(host)) continue;
+// A cordon has to reach Nova also for a host whose agent is down.
+std::vector<Host*> Cell::hosts_for_nova() {
+  std::vector<Host*> all;
+  for (auto& [name, host] : hosts_) all.push_back(&host);
+  for (auto& [name, host] : unheard_) all.push_back(&host);
+  return all;
+}
 
-    NovaRecord& record = *host.nova;
-    if (record.pulse.boot_id != host.facts.boot_id()) record.pulse = {host.facts.boot_id()};
-    NovaErrand& errand = errands.hosts[name] = {.host = record.name};
-    if (!is_blank(mark) || (host.present && !host.closed)) errand.disabled = !is_blank(mark);
-    for (const auto& [id, move] : record.moves) errand.follow.push_back(id);
-    if (may_start_moves(host)) errand.move = choose_nova_moves(host, record);
+Host* Cell::find_for_nova(const std::string& name) {
+  return unheard_.contains(name) ? &unheard_.at(name) : find_host(name);
+}
+
+const Host* Cell::find_for_nova(const std::string& name) const {
+  return unheard_.contains(name) ? &unheard_.at(name) : find_host(name);
+}
+
+void Cell::list_unheard_hosts() {
+  if (!policy_.asks_nova) return;
+  std::erase_if(unheard_,
+                [&](const auto& entry) { return !intent_.hosts().contains(entry.first); });
+  for (const auto& [name, member] : intent_.hosts()) {
+    if (!hosts_.contains(name) && !unheard_.contains(name))
+      unheard_[name] = {.name = name, .certified_names = {member.nova_name()}};
   }
+}
+
+std::optional<NovaErrands> Cell::take_nova_errands() {
+  if (!is_deciding() || (now_ < next_nova_round_ && wanted_nova_round_ <= nova_round_)) return {};
+  ++nova_round_;
+  NovaErrands errands{.term = term_, .lists_services = now_ >= next_nova_list_};
+  std::vector<Host*> held;
+  for (Host* host : hosts_for_nova()) {
+    errands.lists_services |= !host->was_sought_at_nova;
+    if (!host->nova || mark_of(intent_, host->name).version() > safe_) continue;
+    if (has_errand_at_nova(*host)) {
+      errands.hosts[host->name] = write_nova_errand(*host);
+    } else if (!remark_of_nova(*host).empty() &&
+               now_ >= host->nova->answered_at + kBetweenLooksAtAnObstacle) {
+      held.push_back(host);
+    }
+  }
+  std::ranges::sort(held, {}, [](const Host* host) { return host->nova->answered_at; });
+  held.resize(std::min(held.size(), kObstaclesInARound));
+  for (Host* host : held) errands.hosts[host->name] = write_nova_errand(*host);
   return errands;
 }
 
 bool Cell::has_errand_at_nova(const Host& host) const {
   const v1::Mark& mark = mark_of(intent_, host.name);
-  if (!host.nova->moves.empty() || !awaited_of_nova(host).empty()) return true;
-  if (is_out(mark) && host.present && !host.is_empty()) return true;
+  const NovaRecord& record = *host.nova;
+  if (!record.moves.empty() || !awaited_of_nova(host).empty()) return true;
+  if (record.answered < record.drain_needs) return true;
+  if (is_out(mark) && host.present &&
+      (!host.is_empty() || record.question.is_open ||
+       (record.obstacle.empty() && !record.waits.empty()))) {
+    return true;
+  }
   return !is_blank(mark) && now_ >= next_nova_list_;
 }
 
-std::vector<std::string> Cell::choose_nova_moves(const Host& host, NovaRecord& record) const {
-  std::vector<std::string> chosen;
+NovaErrand Cell::write_nova_errand(Host& host) {
+  const v1::Mark& mark = mark_of(intent_, host.name);
+  NovaRecord& record = *host.nova;
+  if (record.pulse.boot_id != host.facts.boot_id()) record.pulse = {host.facts.boot_id()};
+  NovaErrand errand{.host = record.name};
+  if (!is_blank(mark) || (host.present && !host.closed)) errand.disabled = !is_blank(mark);
+  for (const auto& [id, move] : record.moves) errand.follow.push_back(id);
+  // One move that stands still does not keep the others waiting.
+  const int64_t most =
+      policy_.nova_moves_per_host + (record.moves_getting_on() < std::ssize(record.moves) ? 1 : 0);
+  while (may_start_moves(host) && std::ssize(record.moves) < most) {
+    const NovaInstance* instance = next_nova_move(host);
+    if (instance == nullptr) break;
+    record.moves[instance->id] = {instance->domain, now_};
+    errand.move.push_back(instance->id);
+  }
+  store_nova_record(host);
+  return errand;
+}
+
+// Null if there is none to ask for. A rollout begins none for a host that it cannot reboot anyway.
+const NovaInstance* Cell::next_nova_move(const Host& host) const {
+  const NovaRecord& record = *host.nova;
+  auto is_lasting = [](const auto& entry) { return entry.second.is_lasting; };
+  if (may_give_turn_back(host) && std::ranges::any_of(record.waits, is_lasting)) return nullptr;
   for (const Vm& vm : host.vms) {
-    if (std::ssize(record.moves) >= policy_.nova_moves_per_host) break;
     const NovaInstance* instance = vm.is_novas ? find_instance(host, vm.name) : nullptr;
     if (instance == nullptr || instance->has_task || vm.state != v1::Vm::STATE_RUNNING) continue;
     if (!obstacle_at_nova(host, vm).empty() || host.is_resting(vm, now_)) continue;
-    if (record.moves.insert({instance->id, {vm.name, now_}}).second) chosen.push_back(instance->id);
+    if (!record.moves.contains(instance->id)) return instance;
   }
-  return chosen;
+  return nullptr;
+}
+
+// So a later planner learns how each move has ended, and finds a host that it has not heard.
+void Cell::store_nova_record(const Host& host) {
+  auto member = intent_.mutable_hosts()->find(host.name);
+  if (member == intent_.hosts().end()) return;
+  const NovaRecord& record = *host.nova;
+  const std::string name = record.name != host.name ? record.name : "";
+  auto& stored = *member->second.mutable_nova_moves();
+  auto is_stored = [&](const auto& entry) { return stored.contains(entry.first); };
+  if (member->second.nova_name() == name && stored.size() == record.moves.size() &&
+      std::ranges::all_of(record.moves, is_stored)) {
+    return;
+  }
+  member->second.set_nova_name(name);
+  stored.clear();
+  for (const auto& [id, move] : record.moves) stored[id] = move.domain;
+  touch();
+}
+
+bool Cell::begin_nova_change(uint64_t term, const std::string& name, NovaChange change) {
+  Host* host = term == term_ && is_deciding() ? find_for_nova(name) : nullptr;
+  if (host == nullptr || !host->nova) return false;
+  const bool is_wanted = change == NovaChange::kMove
+                             ? may_start_moves(*host)
+                             : is_blank(mark_of(intent_, name)) == (change == NovaChange::kEnable);
+  if (is_wanted) host->nova->changing = change;
+  return is_wanted;
+}
+
+void Cell::end_nova_change(uint64_t term, const std::string& name) {
+  Host* host = term == term_ ? find_for_nova(name) : nullptr;
+  if (host != nullptr && host->nova) host->nova->changing.reset();
+}
+
+bool Cell::has_unwanted_nova_change() const {
+  return std::ranges::any_of(hosts_, [&](const auto& entry) {
+    const auto& [name, host] = entry;
+    if (!host.nova) return false;
+    return (host.nova->changing == NovaChange::kMove && !is_to_be_emptied(host)) ||
+           (host.nova->changing == NovaChange::kEnable && !is_blank(mark_of(intent_, name)));
+  });
 }
 
 std::string Cell::obstacle_at_nova(const Host& host, const Vm& vm) const {
@@ -149,18 +209,25 @@ std::string Cell::obstacle_at_nova(const Host& host, const Vm& vm) const {
   if (!host.nova->while_disabled) return "";
   const NovaInstance* instance = find_instance(host, vm.name);
   if (instance == nullptr) return "Nova has no such instance on this host";
-  bool may_move =
-      instance->has_task || instance->status == "ACTIVE" || instance->status == "PAUSED";
-  return may_move ? "" : fmt::format("Nova moves no instance that is in {}", instance->status);
+  if (instance->has_task && host.nova->has_obstacle_in(vm.name))
+    return host.nova->waits.at(vm.name).why;
+  if (instance->has_task || can_move(*instance)) return "";
+  return fmt::format("Nova moves no instance that is in {}", instance->status);
+}
+
+// Empty unless the VM is Nova's, and is not expected to leave. No room is then held for it.
+std::string Cell::why_nova_keeps(const Host& host, const Vm& vm) const {
+  if (!vm.is_novas) return "";
+  std::string obstacle = obstacle_at_nova(host, vm);
+  bool is_unplaced = obstacle.empty() && host.nova && host.nova->unplaced.contains(vm.name);
+  return is_unplaced ? host.nova->unplaced.at(vm.name) : obstacle;
 }
 
 // Nova's word replaces the placer's, since Nova may well find room where that has found none.
 void Cell::note_obstacles_at_nova(Host& host) const {
   for (const Vm& vm : host.vms) {
     if (!vm.is_novas || vm.state != v1::Vm::STATE_RUNNING) continue;
-    std::string obstacle = obstacle_at_nova(host, vm);
-    if (obstacle.empty() && host.nova && host.nova->unplaced.contains(vm.name))
-      obstacle = host.nova->unplaced.at(vm.name);
+    std::string obstacle = why_nova_keeps(host, vm);
     host.homeless.erase(vm.name);
     if (!obstacle.empty()) host.homeless[vm.name] = std::move(obstacle);
   }
@@ -170,40 +237,75 @@ void Cell::handle_nova_answers(const NovaAnswers& answers) {
   if (answers.term != term_) return;
   next_nova_round_ = now_ + kBetweenRounds;
   for (const auto& [name, answer] : answers.hosts) {
-    Host& host = hosts_.at(name);
-    NovaRecord& record = *host.nova;
-    const NovaEndings& endings = answers.endings.at(name);
-    for (auto move = record.moves.begin(); move != record.moves.end();) {
-      auto ending = endings.find(move->first);
-      bool is_over =
-          ending != endings.end() && take_nova_ending(host, move->second, ending->second);
-      move = is_over ? record.moves.erase(move) : std::next(move);
+    // A host that has first reported meanwhile has yet to be sought again.
+    if (Host* host = find_for_nova(name); host != nullptr && host->nova)
+      handle_nova_answer(*host, answer, answers.endings.at(name));
+  }
+  const bool has_list = answers.services && *answers.services;
+  if (answers.services) nova_trouble_ = has_list ? "" : answers.services->error().message;
+  if (has_list) next_nova_list_ = now_ + kBetweenLists;
+  for (Host* host : hosts_for_nova()) {
+    if (has_list) note_nova_service(*host, **answers.services);
+    host->awaits_nova_since =
+        awaited_of_nova(*host).empty() ? kNever : std::min(host->awaits_nova_since, now_);
+  }
+}
+
+void Cell::handle_nova_answer(Host& host, const Result<NovaHost>& answer,
+                              const NovaEndings& endings) {
+  NovaRecord& record = *host.nova;
+  record.answered = nova_round_;
+  record.answered_at = now_;
+  record.changing.reset();
+  for (auto move = record.moves.begin(); move != record.moves.end();) {
+    auto ending = endings.find(move->first);
+    bool is_over = ending != endings.end() && take_nova_ending(host, move->second, ending->second);
+    move = is_over ? record.moves.erase(move) : std::next(move);
+  }
+  if (!answer && answer.error().message != record.trouble)
+    news_.push_back(fmt::format("{}: {}", host.name, answer.error().message));
+  const bool was_disabled = record.service.status == kDisabledByUs;
+  note_answer(record, answer);
+  if (answer && host.present) note_waits(host, *answer);
+  store_nova_record(host);
+  if (was_disabled && record.service.status == kEnabled) retry_unplaced_instances();
+}
+
+void Cell::note_nova_service(Host& host, const NovaServices& services) {
+  auto found = services.find(host.name);
+  for (const std::string& name : host.certified_names) {
+    if (found == services.end()) found = services.find(name);
+  }
+  if (found != services.end() && found->second.status == kUnknown) return;
+  host.was_sought_at_nova = true;
+  // An instance that is on its way has to be followed to the end.
+  if (found == services.end() && host.nova && !host.nova->moves.empty()) return;
+  if (found == services.end()) return host.nova.reset();
+  if (!host.nova || host.nova->name != found->first) {
+    host.nova = {.name = found->first};
+    if (auto member = intent_.hosts().find(host.name); member != intent_.hosts().end()) {
+      for (const auto& [id, domain] : member->second.nova_moves()) host.nova->moves[id] = {domain};
     }
-    if (!answer && answer.error().message != record.trouble)
-      news_.push_back(fmt::format("{}: {}", name, answer.error().message));
-    const bool was_disabled = record.service.status == kDisabledByUs;
-    note_answer(record, answer);
-    if (was_disabled && record.service.status == kEnabled) retry_unplaced_instances();
+    store_nova_record(host);
   }
-  if (!answers.services) return;
-  nova_trouble_ = *answers.services ? "" : answers.services->error().message;
-  if (!*answers.services) return;
-  next_nova_list_ = now_ + kBetweenLists;
-  for (auto& [name, host] : hosts_) {
-    note_service(host, **answers.services);
-    host.was_sought_at_nova = true;
-  }
+  host.nova->service = found->second;
 }
 
 // Returns false if the move has to be followed further.
 bool Cell::take_nova_ending(Host& host, NovaRecord::Move& move, const NovaEnding& ending) {
+  if (ending.kind == kCalledOff) return true;
   if (ending.is_cleaning_up) {
     move.cleans_up_since = std::min(move.cleans_up_since, now_);
-    if (now_ < move.cleans_up_since + kTimeToCleanUp) return false;
+    if (now_ < move.cleans_up_since + kTimeForNovaToCleanUp) return false;
   }
-  if (std::string why = alarm_of(hosts_, host, move, ending); !why.empty()) {
-    news_.push_back(why);
-    if (counts_moves()) tell_of_fate(why);
+  if (ending.is_in_error) {
+    raise_nova_alarm(host, move.domain,
+                     fmt::format("Nova has left {} in ERROR after its move from {}: {}",
+                                 move.domain, host.name, ending.reason),
+                     /*is_news=*/true);
+  } else if (std::string why = ending.kind == kFailed ? wrong_record_of(host, move.domain) : "";
+             !why.empty()) {
+    tell_of_wrong_record(host, move.domain, why);
   }
   host.nova->unplaced.erase(move.domain);
   if (!move.asked || ending.kind == kDeleted) return true;
@@ -224,6 +326,25 @@ bool Cell::take_nova_ending(Host& host, NovaRecord::Move& move, const NovaEnding
   return true;
 }
 
+// For what an operator has to put right in Nova. It pauses a rollout, and fails a drain.
+void Cell::raise_nova_alarm(const Host& from, const std::string& domain, const std::string& why,
+                            bool is_news) {
+  if (is_news) news_.push_back(why);
+  if (is_news && counts_moves()) tell_of_fate(why);
+  v1::Loss harm;
+  harm.set_vm(domain);
+  harm.set_unsure(true);
+  harm.set_wrong_in_nova(why);
+  list_harm(from.name, harm);
+}
+
+// Each answer shows it again, and a rollout is paused for it only once.
+void Cell::tell_of_wrong_record(const Host& from, const std::string& domain,
+                                const std::string& why) {
+  const auto seed = static_cast<uint32_t>(intent_.rollout().started_unix_ms());
+  raise_nova_alarm(from, domain, why, is_first_alarm(XXH32(why.data(), why.size(), seed)));
+}
+
 void Cell::retry_unplaced_instances() {
   nova_room_grew_ = now_;
   for (auto& [name, host] : hosts_) {
@@ -233,60 +354,6 @@ void Cell::retry_unplaced_instances() {
       host.homeless.erase(domain);
     }
   }
-}
-
-// Server groups and Nova's other filters can leave two hosts that each need the other for an
-// instance. One of them then gives its turn back, once, and gets the next when no other is moving.
-void Cell::yield_a_turn_to_nova() {
-  auto has_turn = [](const auto& entry) { return entry.second.turn(); };
-  if (has_turn_in_progress() || std::ranges::count_if(intent_.marks(), has_turn) < 2) return;
-  for (auto& [name, host] : hosts_) {
-    v1::Mark mark = mark_of(intent_, name);
-    if (!host.nova || host.nova->unplaced.empty() || has_yielded(host) || !mark.turn() ||
-        mark.cordoned() || may_hold_grant(mark) || !awaits_rollout(intent_, name))
-      continue;
-    host.nova->yielded_in = intent_.rollout().started_unix_ms();
-    mark.clear_turn();
-    set_mark(name, mark);
-    return news_.push_back(name +
-                           " gives its turn back, since Nova needs more hosts to choose from");
-  }
-}
-
-bool Cell::has_yielded(const Host& host) const {
-  return host.nova && host.nova->yielded_in != 0 &&
-         host.nova->yielded_in == intent_.rollout().started_unix_ms();
-}
-
-bool Cell::is_about_to_be_enabled(const Host& host) const {
-  return host.present && host.nova && host.nova->service.status == kDisabledByUs &&
-         is_blank(mark_of(intent_, host.name));
-}
-
-// The source's nova-compute moves Nova's record only after the domain has gone. A reboot in between
-// would leave the record here, where a hard reboot of the instance starts a second copy.
-//
-// A host stays out after its reboot until its nova-compute runs. So Nova sends it nothing too
-// early, and a patch that breaks nova-compute reaches no more hosts than may be out at once.
-std::string Cell::awaited_of_nova(const Host& host) const {
-  const v1::Mark& mark = mark_of(intent_, host.name);
-  if (!host.nova) {
-    if (!policy_.asks_nova || host.was_sought_at_nova || is_blank(mark)) return "";
-    return nova_trouble_.empty() ? "Nova has yet to answer" : nova_trouble_;
-  }
-  const NovaRecord& record = *host.nova;
-  if (is_blank(mark) && !is_about_to_be_enabled(host)) return "";
-  if (!record.trouble.empty()) return record.trouble;
-  if (is_blank(mark)) return "Nova has yet to enable it";
-  if (!record.service.stays_disabled() || !record.while_disabled)
-    return "Nova has yet to disable it";
-  if (has_rebooted(mark, host)) {
-    bool is_running = record.pulse.boot_id == host.facts.boot_id() &&
-                      record.pulse.changes >= kChangesThatProveAHeartbeat;
-    bool is_wanted = record.service.status == kDisabledByUs;
-    return is_wanted && !is_running ? "its nova-compute has yet to report since the reboot" : "";
-  }
-  return is_out(mark) && host.is_empty() ? unfinished_work(record) : "";
 }
 
 }  // namespace pageferry::fleet

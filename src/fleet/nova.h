@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -8,9 +9,12 @@
 #include "base/result.h"
 #include "base/units.h"
 
-// What passes between a cell and OpenStack's Nova. None of it is in the intent: Nova itself shows
-// which hosts we have disabled and which instances are moving, so a new planner only has to look.
+// What passes between a cell and OpenStack's Nova. The intent has only Nova's names for the hosts
+// and the moves whose ends are awaited. Nova shows all else, so a new planner only has to look.
 namespace pageferry::fleet {
+
+// A nova-compute that is killed after the instance has moved leaves its migration open for good.
+constexpr Duration kTimeForNovaToCleanUp = 2min;
 
 // A host's nova-compute.
 struct NovaService {
@@ -18,7 +22,8 @@ struct NovaService {
     kEnabled,
     kDisabledByUs,
     kDisabledForNow,  // By Nova itself, until libvirtd is back.
-    kDisabledByOthers
+    kDisabledByOthers,
+    kUnknown  // The database of its cell in Nova is down.
   };
 
   bool stays_disabled() const {
@@ -41,7 +46,18 @@ struct NovaInstance {
   std::string status;  // As in "ACTIVE".
   bool has_task = false;
   bool is_powered = false;  // Nova takes its domain to be running or paused.
+  // So no tenant can act on it. This is only found out where it matters.
+  bool is_locked_by_admin = false;
 };
+
+// A migration of any type, from or to a host.
+struct NovaMigration {
+  NovaInstance instance;
+  std::string status;  // As in "running".
+  bool is_incoming = false;
+};
+
+enum class NovaChange { kDisable, kEnable, kMove };
 
 // What is to be done for one host, in this order.
 struct NovaErrand {
@@ -62,8 +78,9 @@ struct NovaErrands {
 struct NovaEnding {
   enum class Kind {
     kMoved,
-    kFailed,    // Nova had chosen a destination.
-    kNotBegun,  // Nova has found no destination, or has not taken the request.
+    kFailed,     // Nova had chosen a destination.
+    kNotBegun,   // Nova has found no destination, or has not taken the request.
+    kCalledOff,  // The cell no longer wanted it when its turn to be asked for came.
     kDeleted
   };
 
@@ -79,8 +96,8 @@ using NovaEndings = std::map<std::string, NovaEnding>;  // By instance.
 struct NovaHost {
   NovaService service;
   std::vector<NovaInstance> instances;
-  std::vector<std::string> arriving;  // Instances that Nova is moving to it.
-  bool was_changed = false;           // The errand has disabled or enabled the service.
+  std::vector<NovaMigration> migrations;  // Those that are not over, the latest first.
+  bool was_changed = false;               // The errand has disabled or enabled the service.
 };
 
 struct NovaAnswers {
@@ -104,6 +121,27 @@ struct NovaRecord {
     std::optional<std::string> heartbeat;  // The latest that was read after that boot.
     int changes = 0;                       // Of that text, since the service was last down.
   };
+  // An instance that holds the host up, and is not on its way off.
+  struct Wait {
+    Instant since;
+    bool is_lasting = false;
+    bool is_elsewhere = false;  // Its domain is on another host.
+    bool is_obstacle = false;   // It is not expected to end by itself.
+    std::string why;
+  };
+  // What the latest request for a reboot needs of Nova.
+  struct Question {
+    uint64_t ticket = 0;
+    uint64_t round = 0;
+    bool is_open = false;  // No request has been told the answer.
+  };
+
+  bool has_obstacle_in(const std::string& domain) const {
+    return waits.contains(domain) && waits.at(domain).is_obstacle;
+  }
+  int64_t moves_getting_on() const {
+    return std::ranges::count_if(moves, [&](auto& m) { return !has_obstacle_in(m.second.domain); });
+  }
 
   std::string name;
   NovaService service;
@@ -113,7 +151,16 @@ struct NovaRecord {
   std::map<std::string, std::string> unplaced;
   Pulse pulse;
   int64_t yielded_in = 0;  // The start of the latest rollout in which it has given a turn back.
-  std::string trouble;     // With its latest errand.
+  Instant yielded_at;
+  std::string trouble;                 // With its latest errand.
+  std::map<std::string, Wait> waits;   // By domain.
+  std::string obstacle;                // The reason of the first of those that is one.
+  std::optional<NovaChange> changing;  // Nova has been asked for this, and has yet to answer.
+
+  uint64_t answered = 0;  // The round of its latest errand that has come back.
+  Instant answered_at;
+  uint64_t drain_needs = 0;  // It counts as drained only by this round, or a later one.
+  Question question;
 };
 
 }  // namespace pageferry::fleet

@@ -1,3 +1,4 @@
+#include "fleet/marks.h"
 #include "fleet/testing.h"
 
 namespace pageferry::fleet {
@@ -33,11 +34,50 @@ class UnderNova : public CellTest {
     nova_[host].instances.push_back({name, name, "ACTIVE", false, true});
   }
 
+  void carry_errands() {
+    if (auto errands = cell_->take_nova_errands()) cell_->handle_nova_answers(answer(*errands));
+  }
+
   void rounds(int count = 3) {
-    for (; count > 0; --count) {
-      if (auto errands = cell_->take_nova_errands()) cell_->handle_nova_answers(answer(*errands));
-      pass(2s);
+    for (; count > 0; --count, pass(2s)) carry_errands();
+  }
+
+  // Nova is asked while the request waits. Returns "yes", or else the refusal.
+  std::string ask_to_reboot(const std::string& host) {
+    Result<uint64_t> ticket = cell_->ask_to_reboot(host);
+    if (!ticket) return ticket.error().message;
+    for (int i = 0; i < 20; ++i, pass(50ms), carry_errands()) {
+      Result<bool> granted = cell_->grant_reboot(host, *ticket);
+      if (!granted) return granted.error().message;
+      if (*granted) return "yes";
     }
+    return "no answer";
+  }
+
+  bool may_reboot(const std::string& host) { return ask_to_reboot(host) == "yes"; }
+
+  void drain_b() {
+    elect();
+    drain("b");
+    rounds();
+  }
+
+  std::vector<std::string> held_up() const {
+    std::vector<std::string> names;
+    const v1::RolloutStatus status = cell_->rollout();
+    for (const v1::HostStatus& host : status.held_up()) names.push_back(host.name());
+    return names;
+  }
+
+  bool has_turn(const std::string& host) const { return mark_of(cell_->intent(), host).turn(); }
+
+  // So "a" has the only turn, and its instances can go to "b".
+  void start_with_the_turn_of_a(uint32_t most_out = 10) {
+    elect();
+    start_rollout(most_out);
+    rounds();
+    patch("b");
+    rounds();
   }
 
   NovaAnswers answer(const NovaErrands& errands) {
@@ -73,10 +113,10 @@ class UnderNova : public CellTest {
     endings_[name] = std::move(ending);
   }
 
-  void start_rollout() {
+  void start_rollout(uint32_t most_out = 10) {
     v1::RolloutPlan plan;
     plan.set_name("june");
-    plan.set_max_out_per_cell(10);
+    plan.set_max_out_per_cell(most_out);
     plan.set_max_out_per_rack(10);
     plan.set_max_failures(2);
     plan.set_max_fault_p99_ms(50);
@@ -382,11 +422,11 @@ TEST_F(UnderNova, DisablingAServiceAgainIsNoHeartbeat) {
 
 TEST_F(UnderNova, ARebootWaitsForAMoveThatNovaHasAimedAtTheHost) {
   elect();
-  nova_["b"].arriving = {"big"};
+  nova_["b"].migrations = {{{"big", "big", "MIGRATING", true, true}, "preparing", true}};
   drain("b");
   rounds();
   EXPECT_FALSE(may_reboot("b"));
-  nova_["b"].arriving.clear();
+  nova_["b"].migrations.clear();
   rounds();
   EXPECT_TRUE(may_reboot("b"));
 }
@@ -402,6 +442,302 @@ TEST_F(UnderNova, AMigrationThatNovaLeavesOpenHoldsARebootUpOnlyForAWhile) {
   EXPECT_FALSE(may_reboot("a"));
   for (int i = 0; i < 15; ++i, rounds(1)) nova_finishes("big", {.is_cleaning_up = true});
   EXPECT_TRUE(may_reboot("a"));
+}
+
+TEST_F(UnderNova, OnlyAnInstanceThatLosesNothingByARefusedStartLetsItsHostReboot) {
+  drain_b();
+  for (const char* status : {"ACTIVE", "PAUSED", "RESCUE", "VERIFY_RESIZE", "REVERT_RESIZE",
+                             "BUILD", "SUSPENDED", "SOFT_DELETED", "UNKNOWN", "HIBERNATING", ""}) {
+    nova_["b"].instances = {{"third", "third", status}};
+    rounds();
+    EXPECT_THAT(ask_to_reboot("b"), HasSubstr(fmt::format("third there, as {}", status)));
+  }
+  nova_["b"].instances.clear();
+  for (const char* status : {"SHUTOFF", "ERROR", "SHELVED", "SHELVED_OFFLOADED"})
+    nova_["b"].instances.push_back({status, status, status});
+  rounds();
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, ASuspendedInstanceHoldsUpNoDrainAndNoRebootOnceAnAdministratorHasLockedIt) {
+  nova_["b"].instances = {{"third", "third", "SUSPENDED"}};
+  drain_b();
+  EXPECT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINED);
+  EXPECT_THAT(cell_->status("b")->awaits_nova(), HasSubstr("would lose its memory"));
+  EXPECT_THAT(ask_to_reboot("b"), HasSubstr("openstack server lock third"));
+  EXPECT_FALSE(hosts_.at("b").report.granted());
+  nova_["b"].instances.front().is_locked_by_admin = true;
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, TheSourceOfAResizeIsNotRebootedUntilNoRevertCanComeBackToIt) {
+  drain_b();
+  const NovaInstance resized{"third", "third", "VERIFY_RESIZE", false, true};
+  const NovaInstance reverting{"third", "third", "REVERT_RESIZE", true, true};
+  const NovaInstance active{"third", "third", "ACTIVE", false, true};
+  for (const NovaMigration& migration :
+       std::vector<NovaMigration>{{{"third", "third", "RESIZE", true, true}, "post-migrating"},
+                                  {resized, "finished"},
+                                  {resized, "confirming"},
+                                  {reverting, "reverting"},
+                                  {reverting, "reverted"},
+                                  {active, "a status of a later Nova"}}) {
+    nova_["b"].migrations = {migration};
+    rounds();
+    EXPECT_THAT(ask_to_reboot("b"), HasSubstr("third")) << migration.status;
+    EXPECT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINING);
+  }
+  nova_["b"].migrations = {{active, "reverted"}, {active, "finished"}, {active, "running"}};
+  rounds();
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, EachRequestForARebootNeedsALaterAnswerOfNovas) {
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  for (const char* occasion : {"before the grant", "before the reboot"}) {
+    is_down_ = true;
+    EXPECT_EQ(ask_to_reboot("b"), "it is down") << occasion;
+    is_down_ = false;
+    rounds();
+    nova_["b"].instances.front().has_task = true;
+    EXPECT_THAT(ask_to_reboot("b"), HasSubstr("SHUTOFF with a task")) << occasion;
+    nova_["b"].instances.front().has_task = false;
+    rounds();
+    EXPECT_EQ(ask_to_reboot("b"), "yes") << occasion;
+  }
+}
+
+TEST_F(UnderNova, AnErrandThatBeganBeforeARequestDoesNotAnswerIt) {
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  cell_->ask_nova_about("b");
+  rounds(1);
+  pass(1min);
+  const NovaAnswers early = answer(cell_->take_nova_errands().value());
+  ASSERT_TRUE(early.hosts.contains("b"));
+  const uint64_t ticket = cell_->ask_to_reboot("b").value();
+  pass();
+  EXPECT_FALSE(cell_->grant_reboot("b", ticket).value());
+  cell_->handle_nova_answers(early);
+  EXPECT_FALSE(cell_->grant_reboot("b", ticket).value());
+  carry_errands();
+  EXPECT_TRUE(cell_->grant_reboot("b", ticket).value());
+}
+
+TEST_F(UnderNova, ANovaThatOutlastsEachRequestStillGetsAHostRebooted) {
+  drain_b();
+  ASSERT_FALSE(CellTest::may_reboot("b"));
+  const NovaErrands slow = cell_->take_nova_errands().value();
+  ASSERT_FALSE(CellTest::may_reboot("b"));
+  const uint64_t ticket = cell_->ask_to_reboot("b").value();
+  pass();
+  ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
+  cell_->handle_nova_answers(answer(slow));
+  for (int i = 0; i < 5 && !cell_->grant_reboot("b", ticket).value(); ++i) pass();
+  EXPECT_TRUE(cell_->grant_reboot("b", ticket).value());
+}
+
+TEST_F(UnderNova, AStartThatWaitsForANovaComputeThatThePatchHasStoppedDoesNotPreventTheReboot) {
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  nova_["b"].service.is_up = false;
+  nova_["b"].instances.front().has_task = true;
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, ARepeatedDrainRestsOnANewAnswer) {
+  drain_b();
+  ASSERT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINED);
+  cell_->ask_nova_about("b");
+  EXPECT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINING);
+  rounds(1);
+  EXPECT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINED);
+}
+
+TEST_F(UnderNova, ADrainFailsForAnInstanceThatNovaHasOnItsHostAndThatRunsOnAnother) {
+  nova_["b"].instances = {{"big", "big", "SHUTOFF"}};
+  drain_b();
+  const v1::HostStatus status = cell_->status("b").value();
+  ASSERT_THAT(status.losses(), SizeIs(1));
+  EXPECT_EQ(status.losses(0).wrong_in_nova(), "Nova still has big on b, but it is on a");
+  EXPECT_EQ(ask_to_reboot("b"), status.losses(0).wrong_in_nova());
+}
+
+TEST_F(UnderNova, AMoveThatEndsWhileAnAnswerIsOnItsWayIsNoWrongRecord) {
+  nova_["b"].instances = {{"big", "big", "ACTIVE", false, true}};
+  elect();
+  drain("b");
+  rounds(2);
+  ASSERT_THAT(cell_->status("b")->awaits_nova(), HasSubstr("big"));
+  nova_["b"].instances.clear();
+  rounds();
+  EXPECT_THAT(cell_->status("b")->losses(), IsEmpty());
+}
+
+TEST_F(UnderNova, ALaterPlannerLearnsThatAMoveHasLeftItsInstanceInError) {
+  start_with_the_turn_of_a();
+  ASSERT_THAT(asked_, ElementsAre("big"));
+  drain("a");
+  domain_leaves("big");
+  nova_finishes("big", {kMoved, "Failed to activate binding", true});
+  elect();
+  rounds();
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("big in ERROR"));
+  ASSERT_THAT(status().losses(), SizeIs(1));
+  EXPECT_THAT(status().losses(0).wrong_in_nova(), HasSubstr("big in ERROR"));
+}
+
+TEST_F(UnderNova, ACordonReachesNovaForAHostThatThisPlannerHasNotHeard) {
+  for (const char* name : {"c", "d", "e"}) add_host(name, 0);
+  nova_["a.example"] = std::move(nova_.extract("a").mapped());
+  elect();
+  cell_->note_names("a", {"a.example"});
+  rounds();
+  hosts_.at("a").silent = hosts_.at("b").silent = true;
+  elect();
+  for (const char* name : {"a", "b"}) ASSERT_TRUE(cell_->cordon(name));
+  rounds(5);
+  EXPECT_EQ(nova_["a.example"].service.status, kDisabledByUs);
+  EXPECT_EQ(nova_["b"].service.status, kDisabledByUs);
+}
+
+class AtTheEndOfARollout : public UnderNova {
+ protected:
+  // Each host has rebooted, and Nova has yet to be told to enable "b".
+  AtTheEndOfARollout() {
+    hosts_.erase("a");
+    for (const char* name : {"c", "d"}) add_host(name, 0);
+    elect();
+    for (const char* name : {"c", "d"}) EXPECT_TRUE(cell_->cordon(name));
+    start_rollout();
+    rounds();
+    EXPECT_TRUE(may_reboot("b"));
+    reboot("b");
+    for (int i = 0; i < 10 && cell_->rollout().patched() == 0; ++i, rounds(1))
+      nova_["b"].service.heartbeat += "+";
+    EXPECT_EQ(nova_["b"].service.status, kDisabledByUs);
+  }
+
+  void expect_it_to_wait_for_b() {
+    elect();
+    rounds(40);
+    EXPECT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_RUNNING);
+    EXPECT_THAT(held_up(), testing::Contains("b"));
+  }
+
+  void expect_it_to_end() {
+    rounds(5);
+    EXPECT_EQ(nova_["b"].service.status, kEnabled);
+    EXPECT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_DONE);
+  }
+};
+
+TEST_F(AtTheEndOfARollout, ANewPlannerWaitsUntilNovaAnswers) {
+  is_down_ = true;
+  expect_it_to_wait_for_b();
+  EXPECT_EQ(cell_->status("b")->awaits_nova(), "it is down");
+  is_down_ = false;
+  expect_it_to_end();
+}
+
+TEST_F(AtTheEndOfARollout, AServiceOfUnknownStatusIsNotTakenForEnabled) {
+  nova_["b"].service.status = kUnknown;
+  expect_it_to_wait_for_b();
+  nova_["b"].service.status = kDisabledByUs;
+  expect_it_to_end();
+}
+
+TEST_F(AtTheEndOfARollout, AHostThatFallsSilentIsNotLeftDisabled) {
+  hosts_.at("b").silent = true;
+  expect_it_to_wait_for_b();
+  restart_agent("b");
+  expect_it_to_end();
+}
+
+TEST_F(UnderNova, AHostWithAnObstacleGivesItsTurnBackUntilThatHasGone) {
+  add_host("c", 100, "c");
+  add_instance("c", "third", 5);
+  nova_["a"].instances.push_back({"asleep", "asleep", "SUSPENDED"});
+  start_with_the_turn_of_a(/*most_out=*/1);
+  rounds(5);
+  EXPECT_THAT(asked_, ElementsAre("third"));
+  EXPECT_EQ(nova_["a"].service.status, kEnabled);
+  EXPECT_THAT(held_up(), ElementsAre("a"));
+  EXPECT_THAT(status().awaits_nova(), HasSubstr("asleep there, as SUSPENDED"));
+
+  ASSERT_TRUE(cell_->cordon("c"));
+  nova_["a"].instances.pop_back();
+  rounds(10);
+  EXPECT_THAT(asked_, ElementsAre("third", "big"));
+}
+
+TEST_F(UnderNova, AnInstanceThatNovaCannotPlaceKeepsNoOtherHostFromItsTurn) {
+  add_host("c", 100, "c");
+  add_instance("c", "third", 5);
+  start_with_the_turn_of_a(/*most_out=*/1);
+  ASSERT_TRUE(has_turn("a"));
+  for (int i = 0; i < 20; ++i, rounds(1)) endings_["big"] = endings_["small"] = kNoHost;
+  EXPECT_TRUE(has_turn("c"));
+}
+
+TEST_F(UnderNova, NoRoomIsHeldForAnInstanceThatNovaWillNotMove) {
+  add_instance("b", "third", 5);
+  add_host("c", 100, "c");
+  nova_["c"] = {};
+  nova_["a"].instances = {{"big", "big", "RESCUE"}, {"small", "small", "RESCUE"}};
+  elect();
+  drain("a");
+  rounds();
+  start_rollout();
+  rounds();
+  patch("c");
+  rounds();
+  EXPECT_TRUE(has_turn("b"));
+}
+
+TEST_F(UnderNova, AMoveThatNovaNeverBeginsIsNamedAndLetsTheNextGo) {
+  start_with_the_turn_of_a();
+  nova_["a"].instances.front() = {"big", "big", "MIGRATING", true, true};
+  nova_["a"].migrations = {{nova_["a"].instances.front(), "running"}};
+  rounds(100);
+  EXPECT_THAT(held_up(), IsEmpty());
+  EXPECT_THAT(asked_, ElementsAre("big"));
+
+  nova_["a"].migrations.front().status = "accepted";
+  rounds(40);
+  EXPECT_THAT(held_up(), ElementsAre("a"));
+  EXPECT_THAT(status().departures(0).problem(), HasSubstr("big there, as MIGRATING"));
+  EXPECT_THAT(asked_, ElementsAre("big", "small"));
+}
+
+TEST_F(UnderNova, ARolloutPausesForATaskThatOutlastsItsMove) {
+  start_with_the_turn_of_a();
+  nova_["a"].instances.front() = {"big", "big", "MIGRATING", true, true};
+  domain_leaves("big");
+  add_vm("b", "big", 20);
+  rounds(50);
+  EXPECT_EQ(cell_->rollout().rollout().state(), v1::Rollout::STATE_RUNNING);
+  rounds(15);
+  EXPECT_THAT(cell_->rollout().rollout().paused_because(), HasSubstr("big on a, but it is on b"));
+}
+
+TEST_F(UnderNova, ACallThatAnOrderForbidsIsNotBegunAndOneUnderWayIsAwaited) {
+  start_with_the_turn_of_a();
+  ASSERT_TRUE(cell_->begin_nova_change(terms_, "a", NovaChange::kMove));
+  EXPECT_FALSE(cell_->has_unwanted_nova_change());
+  ASSERT_TRUE(cell_->pause_rollout("a test"));
+  EXPECT_TRUE(cell_->has_unwanted_nova_change());
+  cell_->end_nova_change(terms_, "a");
+  EXPECT_FALSE(cell_->begin_nova_change(terms_, "a", NovaChange::kMove));
+
+  ASSERT_TRUE(cell_->begin_nova_change(terms_, "b", NovaChange::kEnable));
+  ASSERT_TRUE(cell_->cordon("b"));
+  EXPECT_TRUE(cell_->has_unwanted_nova_change());
+  cell_->end_nova_change(terms_, "b");
+  EXPECT_FALSE(cell_->begin_nova_change(terms_, "b", NovaChange::kEnable));
+  EXPECT_FALSE(cell_->has_unwanted_nova_change());
 }
 
 }  // namespace

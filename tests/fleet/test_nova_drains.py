@@ -1,16 +1,19 @@
 """Nova places and we fence: real planners and agents, with stand-ins for Nova and its domains."""
 
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from rig import wait_until
-from support.fleet.fake_nova import DOMAIN, HOST, SECRET, FakeNova, recorded
+from support.fleet.fake_nova import DOMAIN, HOST, SECRET, TASK, FakeNova, recorded
 from support.fleets import (
     CELL,
     ROLLOUT,
     await_grant,
     fail_over,
     fake_domain,
+    happens,
     patch,
     refusal,
     start_fleet,
@@ -18,6 +21,7 @@ from support.fleets import (
 )
 
 pytestmark = pytest.mark.heavy
+POWERED_OFF = {"OS-EXT-STS:power_state": 4}
 
 
 class Cloud:
@@ -30,7 +34,7 @@ class Cloud:
         for name in "ab":
             nova.add_host(name)
         # It takes up the first page of Nova's list.
-        nova.add_server("stopped", "a", status="SHUTOFF", **{"OS-EXT-STS:power_state": 4})
+        nova.add_server("stopped", "a", status="SHUTOFF", **POWERED_OFF)
         self.instance = nova.add_server("instance-1", "a")
         self.plane, self.a, self.b = start_fleet(rig, {"a": [], "b": []}, **configs)
         fake_domain(rig, self.run_dir("a"), "instance-1")
@@ -148,6 +152,88 @@ def test_the_empty_list_of_a_failing_cell_does_not_grant_a_reboot(cloud, failed_
     await_grant(cloud.b)
 
 
+def test_no_reboot_is_granted_while_a_tenant_could_lose_something_by_it(cloud):
+    nova = cloud.nova
+    assert cloud.plane.cli("drain", "b").returncode == 0
+
+    def await_refusal(words):
+        wait_until(lambda: words in refusal(cloud.b), words, every=0.1)
+
+    suspended = nova.add_server("instance-2", "b", status="SUSPENDED", **POWERED_OFF)
+    await_refusal("would lose its memory")
+    nova.lock_server(suspended, by="owner")
+    await_refusal("would lose its memory")
+    with nova.lock:
+        deleted = nova.add_server("instance-3", "b", status="SOFT_DELETED", **POWERED_OFF)
+        nova.lock_server(suspended, by="admin")
+    await_refusal("would delete it for good")
+
+    with nova.lock:
+        resized = nova.add_server("instance-4", "elsewhere", status="VERIFY_RESIZE")
+        (move,) = recorded("completed migration")["migrations"]
+        move |= dict(source_compute="b", dest_compute="elsewhere")
+        resize = move | dict(instance_uuid=resized, migration_type="resize", status="finished")
+        nova.migrations += [move] * 100 + [resize]
+        del nova.servers[deleted]
+    await_refusal("confirm or revert its resize")
+    with nova.lock:
+        resize["status"] = "reverted"
+        nova.servers[resized] |= {"status": "REVERT_RESIZE", TASK: "resize_reverting"}
+    await_refusal(f"Nova is moving {resized} to it")
+    nova.servers[resized] |= {"status": "ACTIVE", TASK: None}
+    await_grant(cloud.b)
+
+    nova.spoilt = {".": (503, b"")}
+    await_refusal("503")
+
+
+def test_a_drain_fails_if_nova_keeps_the_record_of_an_instance_that_has_left(cloud):
+    nova, plane = cloud.nova, cloud.plane
+    plane.ask("drain", "a", "--detach")
+    cloud.await_move()
+    cloud.move_domain(to="b")
+    with nova.lock:
+        nova.end_move(cloud.instance)
+        nova.servers[cloud.instance]["OS-EXT-STS:power_state"] = 0
+    drain = plane.cli("drain", "a")
+    assert drain.returncode == 13 and "instance-1 on a, but it is on b" in drain.stdout
+    assert "instance-1 on a, but it is on b" in refusal(cloud.a)
+
+
+def test_no_move_begins_in_nova_once_the_end_of_its_drain_has_been_answered(cloud):
+    nova, plane, answer = cloud.nova, cloud.plane, cloud.nova.answer
+
+    def hold_next(call):
+        is_held, may_go = threading.Event(), threading.Event()
+
+        def holding(method, path, *rest):
+            if (method, path) == call:
+                is_held.set()
+                may_go.wait()
+            return answer(method, path, *rest)
+
+        nova.answer = holding
+        plane.ask("drain", "a", "--detach")
+        wait_until(is_held.is_set, "the call", every=0.05)
+        return may_go
+
+    may_go = hold_next(("GET", f"/v2.1/servers/{cloud.instance}"))
+    try:
+        plane.ask("uncordon", "a")
+    finally:
+        may_go.set()
+    cloud.await_service("a", "enabled")
+    assert not nova.moving()
+
+    may_go = hold_next(("POST", f"/v2.1/servers/{cloud.instance}/action"))
+    with ThreadPoolExecutor() as threads:
+        uncordon = threads.submit(plane.ask, "uncordon", "a")
+        was_answered = happens(uncordon.done, 2)
+        may_go.set()
+        uncordon.result()
+    assert not was_answered and nova.moving()
+
+
 def test_a_move_is_not_asked_for_again_under_a_token_with_access_rules(cloud):
     nova = cloud.nova
 
@@ -230,6 +316,8 @@ def test_any_planner_has_nova_force_complete_only_the_callers_own_moves(cloud):
         assert words in refusal_of(cloud.a)
 
     nova.spoilt, nova.token = {}, "the-first-has-expired"
+    nova.url = nova.url.replace("127.0.0.1", "[::ffff:7f00:1]")  # An IPv6 address with letters.
+    nova.credential(cloud.rig.directory)
     assert order(cloud.a).returncode == 0
     action = f"/v2.1/servers/{cloud.instance}/migrations/7/action"
     assert nova.changes == [(action, {"force_complete": None})]

@@ -145,9 +145,11 @@ Exit drain(const Options& options) {
   if (!host.losses().empty()) {
     bool is_all_there = std::ranges::all_of(host.losses(), &v1::Loss::arrived_stopped);
     bool is_all_stale = std::ranges::all_of(host.losses(), &v1::Loss::stale_memory);
+    bool is_all_novas = std::ranges::all_of(host.losses(), &v1::Loss::has_wrong_in_nova);
     return give_up(kNotDrained, "the drain has {}. It says so until `pageferry uncordon {}`",
                    is_all_there   ? "left a VM stopped"
                    : is_all_stale ? "left a VM with stale memory"
+                   : is_all_novas ? "left Nova's record to be mended"
                                   : "lost a VM, or may have",
                    host.name());
   }

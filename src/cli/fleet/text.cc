@@ -155,6 +155,10 @@ void add_some(std::string& text, const std::vector<std::string>& lines) {
 std::string losses_of(const v1::HostStatus& host) {
   std::string text;
   for (const v1::Loss& loss : host.losses()) {
+    if (loss.has_wrong_in_nova()) {
+      text += loss.wrong_in_nova() + ".\n";
+      continue;
+    }
     if (loss.stale_memory()) {
       text += fmt::format("{} from {} has arrived with STALE MEMORY.\n", loss.vm(), host.name());
       continue;

@@ -55,6 +55,10 @@ class Leader {
   Result<> hear_anew(const std::string& host);
   // Waits until each order for a move that is no longer wanted has been obeyed, or is void.
   Result<> await_unwanted_orders();
+  // Waits until Nova has answered each call that is no longer wanted.
+  Result<> await_unwanted_nova_changes();
+  // Waits a moment for a new look at Nova, if the host might count as drained by an old one.
+  Result<> hear_nova_anew(const std::string& host);
 
   // Succeeds only if the host may reboot now. The request was written after `begun`.
   // With kOnlyInARollout, it neither starts a drain nor rests on one that an operator has ordered.

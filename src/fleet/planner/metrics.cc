@@ -9,7 +9,8 @@ namespace {
 
 bool has_problem(const v1::Departure& departure) { return !departure.problem().empty(); }
 
-void describe_hosts(const std::string& cell, const v1::ListHostsResponse& list, Gauges& gauges) {
+void describe_hosts(const std::string& cell, const v1::ListHostsResponse& list,
+                    const v1::RolloutStatus& rollout, Gauges& gauges) {
   auto hosts = gauges.define("pageferry_planner_hosts", "Hosts of the cell.");
   auto silent = gauges.define("pageferry_planner_silent_hosts", "Hosts that do not report.");
   auto overdue = gauges.define("pageferry_planner_overdue_drains", "Drains past their deadline.");
@@ -23,8 +24,11 @@ void describe_hosts(const std::string& cell, const v1::ListHostsResponse& list, 
     silent({{"cell", cell}}, host.silent());
     overdue({{"cell", cell}}, host.overdue());
     bool is_draining = host.state() == v1::HostStatus::STATE_DRAINING;
-    stuck({{"cell", cell}},
-          is_draining ? std::ranges::count_if(host.departures(), has_problem) : 0);
+    int64_t problems = is_draining ? std::ranges::count_if(host.departures(), has_problem) : 0;
+    bool is_held_by_nova =
+        host.has_awaits_nova() &&
+        std::ranges::count(rollout.held_up(), host.name(), &v1::HostStatus::name) > 0;
+    stuck({{"cell", cell}}, std::max<int64_t>(problems, is_held_by_nova));
   }
 }
 
@@ -51,7 +55,7 @@ void describe_cell(const std::string& name, Leader& leader, Gauges& gauges) {
       {{"cell", name}}, active.has_value());
   gauges.define("pageferry_planner_stopped", "1 if the cell waits for witnesses or an operator.")(
       {{"cell", name}}, hosts.doubts().contains(name));
-  describe_hosts(name, hosts, gauges);
+  describe_hosts(name, hosts, rollout, gauges);
   describe_rollout(rollout, gauges);
 }
 

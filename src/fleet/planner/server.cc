@@ -120,6 +120,8 @@ class OperatorService final : public v1::Fleet::Service {
     // That a host is empty is said only of a report that is later than the question.
     if (is_operator_name(caller_of(*call, tls_))) {
       if (Result<> heard = leader_.hear_anew(host); !heard) return status_of(heard);
+      // While Nova is slow the host shows as draining.
+      if (!request->dry_run()) std::ignore = leader_.hear_nova_anew(host);
     }
     bool was_open = false;
     auto drain = [&](Cell& cell) {
@@ -129,7 +131,8 @@ class OperatorService final : public v1::Fleet::Service {
     if (request->dry_run()) return serve(call, about_host("", host), reply, drain);
     Status status =
         serve(call, about_host("drain " + host, host), reply, once(*call, drain, show_host(host)));
-    return status.ok() && was_open ? await_door(host) : status;
+    if (status.ok() && was_open) status = await_door(host);
+    return await_nova(status);
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
@@ -164,13 +167,18 @@ class OperatorService final : public v1::Fleet::Service {
   Status stop_rollout(Context* call, const std::string& words, v1::RolloutStatus* reply,
                       auto stop) {
     Status status = serve(call, about_rollout(words), reply, once(*call, stop, show_rollout));
-    return status.ok() ? status_of(leader_.await_unwanted_orders()) : status;
+    return await_nova(status.ok() ? status_of(leader_.await_unwanted_orders()) : status);
   }
 
   Status set_door(Context* call, const std::string& words, const std::string& host,
                   v1::HostStatus* reply, auto ask) {
     Status status = serve(call, about_host(words, host), reply, ask);
-    return status.ok() ? await_door(host) : status;
+    return await_nova(status.ok() ? await_door(host) : status);
+  }
+
+  // Nothing that an order forbids may begin in Nova after that order has been answered.
+  Status await_nova(const Status& so_far) {
+    return so_far.ok() ? status_of(leader_.await_unwanted_nova_changes()) : so_far;
   }
 
   // The order stands whether or not the host has heard of it by the time of the answer. One that

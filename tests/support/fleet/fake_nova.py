@@ -60,6 +60,7 @@ class FakeNova(contextlib.AbstractContextManager):
     def __init__(self):
         self.services, self.servers, self.migrations, self.spoilt = {}, {}, [], {}
         self.changes, self.token, self.rules = [], "token-7c1", None
+        self.lockers = {}
         self.is_cell_down = lambda path, query: False
         self.lock, self._beats = threading.RLock(), itertools.count()
         self._server = HTTPServer(("127.0.0.1", 0), _Handler)
@@ -86,6 +87,11 @@ class FakeNova(contextlib.AbstractContextManager):
         fields = {"id": its_id, DOMAIN: domain, HOST: host} | changes
         self.servers[its_id] = _like(recorded("server")["server"], **fields)
         return its_id
+
+    def lock_server(self, its_id, by):
+        """`by` is "owner" or "admin"."""
+        self.lockers[its_id] = by
+        self.servers[its_id] |= dict(locked=True)
 
     def moving(self):
         return [its_id for its_id, server in self.servers.items() if server[TASK]]
@@ -172,9 +178,11 @@ class FakeNova(contextlib.AbstractContextManager):
         found = [it for it in found if host in (None, it["source_compute"], it["dest_compute"])]
         return found[: int(limit)]
 
-    def _page_of_servers(self, all_tenants, host, marker=None):
+    def _page_of_servers(self, all_tenants, host, marker=None, soft_deleted=None, locked_by=None):
         ids = list(self.servers)
         later = [self.servers[it] for it in ids[ids.index(marker) + 1 if marker else 0 :]]
+        later = [it for it in later if soft_deleted or it["status"] != "SOFT_DELETED"]
+        later = [it for it in later if not locked_by or self.lockers.get(it["id"]) == locked_by]
         page = [server for server in later if server[HOST] == host][:1]
         return _like(recorded("first page of servers"), servers=page) if page else {"servers": []}
 

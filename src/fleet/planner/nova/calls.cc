@@ -1,9 +1,10 @@
 #include "fleet/planner/nova/calls.h"
 
 #include <algorithm>
-#include <array>
+#include <set>
 
 #include "daemon/printable.h"
+#include "fleet/nova_states.h"
 
 namespace pageferry::fleet::nova {
 namespace {
@@ -17,7 +18,7 @@ constexpr const char* kHost = "OS-EXT-SRV-ATTR:host";
 constexpr const char* kDomain = "OS-EXT-SRV-ATTR:instance_name";
 constexpr size_t kMostReasonBytes = 300;
 constexpr int kMostPages = 100;
-// Nova lists the latest first, and a host has far fewer open at once.
+// Nova lists the latest first, and a host has far fewer under way at once.
 constexpr int kLatestMigrations = 100;
 
 std::string words_in(const Json& object, const char* key) {
@@ -25,7 +26,8 @@ std::string words_in(const Json& object, const char* key) {
 }
 
 NovaService::Status status_of(const Json& service) {
-  if (text_in(service, "status") != "disabled") return kEnabled;
+  if (text_in(service, "status") == "enabled") return kEnabled;
+  if (text_in(service, "status") != "disabled") return kUnknown;
   std::string reason = text_in(service, "disabled_reason");
   if (reason == kOurReason) return kDisabledByUs;
   return reason.starts_with("AUTO: ") ? kDisabledForNow : kDisabledByOthers;
@@ -40,13 +42,6 @@ NovaInstance instance_of(const Json& server) {
           .status = words_in(server, "status"),
           .has_task = !text_in(server, "OS-EXT-STS:task_state").empty(),
           .is_powered = power == kRunning || power == kPaused};
-}
-
-// A status that we do not know counts as open.
-bool is_open(const Json& migration) {
-  constexpr std::array kEndings = {"completed", "error", "failed",  "cancelled",
-                                   "confirmed", "done",  "reverted"};
-  return std::ranges::count(kEndings, text_in(migration, "status")) == 0;
 }
 
 std::string path_of(const std::string& instance) { return "/servers/" + escaped(instance); }
@@ -94,6 +89,26 @@ Result<NovaServices> services_with(Api& api, const std::string& filter) {
   return services;
 }
 
+// Nova leaves out a filter that the caller may not use, and the names of hosts and domains too.
+// Its link to the next page may name an address that only a proxy reaches, so that is not followed.
+Result<std::vector<Json>> list_servers(Api& api, const std::string& host, const char* filter) {
+  std::vector<Json> servers;
+  std::string marker;
+  for (int page = 0; page < kMostPages; ++page) {
+    const std::string path = fmt::format("/servers/detail?all_tenants=1&soft_deleted=1&host={}{}{}",
+                                         escaped(host), filter, marker);
+    const Json answer = PF_TRY(get_from_cell(api, host, path, "servers"));
+    for (const Json& server : answer["servers"]) {
+      if (text_in(server, kDomain).empty())
+        return fail("Nova does not tell where instances are; check the role of nova.credential");
+      if (text_in(server, kHost) == host) servers.push_back(server);
+      marker = "&marker=" + escaped(text_in(server, "id"));
+    }
+    if (answer["servers"].empty() || member(answer, "servers_links").empty()) return servers;
+  }
+  return fail("Nova's list of instances has more than {} pages", kMostPages);
+}
+
 // Nova lists the latest action first.
 std::string why_it_stayed(Api& api, const std::string& instance) {
   std::string path = path_of(instance) + "/os-instance-actions";
@@ -127,38 +142,53 @@ Result<> set_disabled(Api& api, const NovaService& service, bool disabled) {
   return {};
 }
 
-// Nova leaves out a filter that the caller may not use, and the names of hosts and domains too.
-// Its link to the next page may name an address that only a proxy reaches, so that is not followed.
+// Nova shows only that an instance is locked, and a tenant can undo a lock of its own. Nova may
+// also drop a filter silently, so a lock is an administrator's only if both filters say so.
 Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& host) {
   std::vector<NovaInstance> instances;
-  std::string marker;
-  for (int page = 0; page < kMostPages; ++page) {
-    std::string path = "/servers/detail?all_tenants=1&host=" + escaped(host) + marker;
-    const Json answer = PF_TRY(get_from_cell(api, host, path, "servers"));
-    for (const Json& server : answer["servers"]) {
-      if (text_in(server, kDomain).empty())
-        return fail("Nova does not tell where instances are; check the role of nova.credential");
-      if (text_in(server, kHost) == host) instances.push_back(instance_of(server));
-      marker = "&marker=" + escaped(text_in(server, "id"));
-    }
-    if (answer["servers"].empty() || member(answer, "servers_links").empty()) return instances;
+  bool has_lock_that_matters = false;
+  for (const Json& server : PF_TRY(list_servers(api, host, ""))) {
+    instances.push_back(instance_of(server));
+    has_lock_that_matters |= member(server, "locked") == true &&
+                             hold_of(instances.back()).kind == NovaHold::Kind::kOnlyTheGrant;
   }
-  return fail("Nova's list of instances has more than {} pages", kMostPages);
+  if (!has_lock_that_matters) return instances;
+  const std::vector<Json> by_admins = PF_TRY(list_servers(api, host, "&locked_by=admin"));
+  const std::vector<Json> by_owners = PF_TRY(list_servers(api, host, "&locked_by=owner"));
+  for (NovaInstance& instance : instances) {
+    auto is_it = [&](const Json& server) {
+      return words_in(server, "id") == instance.id && member(server, "locked") == true;
+    };
+    instance.is_locked_by_admin =
+        std::ranges::any_of(by_admins, is_it) && std::ranges::none_of(by_owners, is_it);
+  }
+  return instances;
 }
 
-// A migration stays open for good if its nova-compute is killed, so the instance has the last word.
-Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host) {
-  std::string path =
+// A resize may await its tenant for weeks, and so be older than a whole page of other migrations.
+// Its statuses are then asked for in the order in which it goes through them.
+Result<std::vector<NovaMigration>> list_migrations(Api& api, const std::string& host) {
+  const std::string path =
       fmt::format("/os-migrations?host={}&limit={}", escaped(host), kLatestMigrations);
-  std::vector<std::string> arriving;
-  const Json answer = PF_TRY(get_from_cell(api, host, path, "migrations"));
-  for (const Json& migration : answer["migrations"]) {
-    if (!is_open(migration) || text_in(migration, "dest_compute") != host) continue;
-    const Json server = PF_TRY(get_server(api, text_in(migration, "instance_uuid")));
-    if (NovaInstance instance = instance_of(server); instance.has_task)
-      arriving.push_back(instance.id);
+  Json all = PF_TRY(get_from_cell(api, host, path, "migrations"))["migrations"];
+  if (std::ssize(all) >= kLatestMigrations) {
+    for (const char* status : {"finished", "confirming", "reverting", "reverted"}) {
+      const Json more = PF_TRY(get_from_cell(api, host, path + "&status=" + status, "migrations"));
+      for (const Json& migration : more["migrations"]) all.push_back(migration);
+    }
   }
-  return arriving;
+  std::vector<NovaMigration> migrations;
+  std::set<std::pair<std::string, std::string>> seen;
+  for (const Json& migration : all) {
+    const std::string status = words_in(migration, "status");
+    const std::string instance = text_in(migration, "instance_uuid");
+    if (is_over(status) || !seen.emplace(instance, status).second) continue;
+    const Json server = PF_TRY(get_server(api, instance));
+    if (!server.is_null())
+      migrations.push_back(
+          {instance_of(server), status, text_in(migration, "dest_compute") == host});
+  }
+  return migrations;
 }
 
 Result<> check_group_at_rest(Api& api, const std::string& instance) {
@@ -201,7 +231,10 @@ Result<std::optional<NovaEnding>> find_ending(Api& api, const std::string& insta
       "&source_compute=" + escaped(from);
   const Json latest = PF_TRY(get_from_cell(api, from, path, "migrations"))["migrations"];
   const Json migration = latest.empty() ? Json() : latest.front();
-  NovaEnding ending{.is_cleaning_up = !migration.is_null() && is_open(migration)};
+  const std::string status = text_in(migration, "status");
+  // If the clean-up after a move fails, the migration is in error before the instance is.
+  NovaEnding ending{.is_cleaning_up = !migration.is_null() &&
+                                      (!is_over(status) || (has_left && status == "error"))};
   if (has_left || ending.is_cleaning_up) {
     ending.kind = has_left ? kMoved : kFailed;
     ending.reason = has_left ? "" : "Nova has left its migration open";

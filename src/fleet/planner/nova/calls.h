@@ -13,9 +13,10 @@ Result<NovaServices> list_services(Api& api);
 Result<NovaService> find_service(Api& api, const std::string& host);
 Result<> set_disabled(Api& api, const NovaService& service, bool disabled);
 
+// Also those that are soft-deleted.
 Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& host);
-// The instances that Nova is moving to that host.
-Result<std::vector<std::string>> list_arriving(Api& api, const std::string& host);
+// Those from or to that host that are not over, unless their instances have been deleted.
+Result<std::vector<NovaMigration>> list_migrations(Api& api, const std::string& host);
 
 // Fails while another instance of its anti-affinity group is moving. Nova's scheduler does not
 // count that move, and may choose the same host. A later check then leaves this instance in ERROR.

@@ -37,7 +37,7 @@ NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& st
   auto work = [&] {
     for (size_t i = next++; i < hosts.size() && !stop.stop_requested(); i = next++) {
       NovaEndings endings;
-      Result<NovaHost> host = carry(hosts[i].second, endings);
+      Result<NovaHost> host = carry({errands.term, hosts[i].first, hosts[i].second}, endings);
       gathered.with([&](NovaAnswers& answers) {
         answers.hosts[hosts[i].first] = std::move(host);
         answers.endings[hosts[i].first] = std::move(endings);
@@ -54,46 +54,67 @@ NovaAnswers Courier::carry(const NovaErrands& errands, const std::stop_token& st
   return answers;
 }
 
-Result<NovaHost> Courier::carry(const NovaErrand& errand, NovaEndings& endings) {
-  Result<NovaHost> tended = tend_service(errand);
+Result<NovaHost> Courier::carry(const Trip& trip, NovaEndings& endings) {
+  const NovaErrand& errand = trip.errand;
+  Result<NovaHost> tended = tend_service(trip);
   for (const std::string& instance : errand.move) {
-    Result<> asked = tended ? ask_for_move(instance) : std::unexpected(tended.error());
+    Result<bool> asked = tended ? ask_for_move(trip, instance) : std::unexpected(tended.error());
     if (!asked) endings[instance] = {NovaEnding::Kind::kNotBegun, asked.error().message};
+    if (asked && !*asked) endings[instance] = {NovaEnding::Kind::kCalledOff};
   }
   NovaHost host = PF_TRY(std::move(tended));
   for (const std::string& instance : errand.follow) {
     if (auto ending = PF_TRY(find_ending(api_, instance, errand.host))) endings[instance] = *ending;
   }
   // In this order, an instance that arrives meanwhile is in at least one of the two lists.
-  host.arriving = PF_TRY(list_arriving(api_, errand.host));
+  host.migrations = PF_TRY(list_migrations(api_, errand.host));
   host.instances = PF_TRY(list_instances(api_, errand.host));
   return host;
 }
 
-Result<NovaHost> Courier::tend_service(const NovaErrand& errand) {
+Result<NovaHost> Courier::tend_service(const Trip& trip) {
+  const NovaErrand& errand = trip.errand;
   NovaService service = PF_TRY(find_service(api_, errand.host));
   bool disables = errand.disabled == true && !service.stays_disabled();
   bool enables = errand.disabled == false && service.status == NovaService::Status::kDisabledByUs;
-  if (!disables && !enables) return NovaHost{.service = service};
-  PF_TRY(check_in_office());
-  PF_TRY(set_disabled(api_, service, disables));
+  auto call = [&] { return set_disabled(api_, service, disables); };
+  if ((!disables && !enables) ||
+      !PF_TRY(change(trip, disables ? NovaChange::kDisable : NovaChange::kEnable, call))) {
+    return NovaHost{.service = service};
+  }
   log::info(disables ? "disabled in Nova" : "enabled in Nova", {{"host", errand.host}});
   return NovaHost{.service = PF_TRY(find_service(api_, errand.host)), .was_changed = true};
 }
 
-Result<> Courier::ask_for_move(const std::string& instance) {
+Result<bool> Courier::ask_for_move(const Trip& trip, const std::string& instance) {
+  // This waits until the intent has the move safe. A drain goes on while witnesses are lacking.
+  std::ignore = leader_.change([](Cell& /*cell*/) { return Result<>(); });
   ScopedLock lock(asking_);
   PF_TRY(check_group_at_rest(api_, instance));
-  PF_TRY(check_in_office());
-  PF_TRY(start_move(api_, instance));
+  if (!PF_TRY(change(trip, NovaChange::kMove, [&] { return start_move(api_, instance); })))
+    return false;
   log::info("asked Nova for a move", {{"instance", instance}});
-  return {};
+  return true;
 }
 
 // Nova cannot tell a deposed planner from the active one. The latter puts a service right again,
 // and a move is Nova's own whoever has asked for it.
-Result<> Courier::check_in_office() {
-  return leader_.look([](Cell& /*cell*/) { return Result<>(); });
+Result<bool> Courier::change(const Trip& trip, NovaChange change,
+                             const std::function<Result<>()>& call) {
+  bool is_wanted = false;
+  PF_TRY(leader_.look([&](Cell& cell) {
+    is_wanted = cell.begin_nova_change(trip.term, trip.host, change);
+    return Result<>();
+  }));
+  if (!is_wanted) return false;
+  const Result<> done = call();
+  // If this fails, the errand's answer tells the cell.
+  std::ignore = leader_.look([&](Cell& cell) {
+    cell.end_nova_change(trip.term, trip.host);
+    return Result<>();
+  });
+  PF_TRY(done);
+  return true;
 }
 
 }  // namespace pageferry::fleet::nova

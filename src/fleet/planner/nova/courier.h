@@ -15,12 +15,19 @@ class Courier {
   Courier(Api& api, Leader& leader);
 
  private:
+  struct Trip {
+    uint64_t term;
+    const std::string& host;  // Our name for it.
+    const NovaErrand& errand;
+  };
+
   void run(const std::stop_token& stop);
   NovaAnswers carry(const NovaErrands& errands, const std::stop_token& stop);
-  Result<NovaHost> carry(const NovaErrand& errand, NovaEndings& endings);
-  Result<NovaHost> tend_service(const NovaErrand& errand);
-  Result<> ask_for_move(const std::string& instance);
-  Result<> check_in_office();
+  Result<NovaHost> carry(const Trip& trip, NovaEndings& endings);
+  Result<NovaHost> tend_service(const Trip& trip);
+  Result<bool> ask_for_move(const Trip& trip, const std::string& instance);
+  // Makes the call, unless the cell no longer wants it. Returns whether it has.
+  Result<bool> change(const Trip& trip, NovaChange change, const std::function<Result<>()>& call);
 
   Api& api_;
   Leader& leader_;
