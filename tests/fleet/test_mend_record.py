@@ -1,4 +1,4 @@
-"""packaging/nova/mend-record, on stand-ins for Nova's objects. `./dev chaos nova` has a real one."""
+"""packaging/nova/mend-record, on stand-ins for Nova. `./dev chaos nova` has a real one."""
 
 import copy
 import runpy
