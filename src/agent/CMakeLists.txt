@@ -10,6 +10,7 @@ pageferry_library(agent
     host/records/as_shown.cc
     host/vmms/census.cc
     host/resources/command.cc
+    host/records/boot_notes.cc
     host/records/departures.cc
     host/resources/headroom.cc
     host/records/history.cc
@@ -82,6 +83,7 @@ pageferry_library(agent
     arrivals.cc
     authenticator.cc
     boot_guard/boots.cc
+    boot_guard/qemu_departures.cc
     boot_guard/question_form.cc
     boot_guard/whereabouts.cc
     descriptor_store.cc
@@ -110,6 +112,7 @@ pageferry_test(agent
     config/link_rate_test.cc
     host/vmms/census_test.cc
     host/resources/hash_pool_test.cc
+    host/records/boot_notes_test.cc
     host/records/history_test.cc
     host/records/acquaintances_test.cc host/vmms/launcher_test.cc
     host/resources/shared_core_test.cc

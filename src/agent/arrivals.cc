@@ -133,9 +133,8 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
                                                     const std::string& peer) {
   const std::string vm(hello.vm.view());
   if (whereabouts::is_question(hello))
-    return whereabouts::answer(host_, roster_, attendance_, hello, peer);
-  if (auto answer = postcopy_end::answer(Domains(host_.config.libvirt.run_dir), hello))
-    return answer;
+    return whereabouts::answer(host_, roster_, attendance_, domains_, hello, peer);
+  if (auto answer = postcopy_end::answer(domains_, hello)) return answer;
   Result<wire::Prospect> known = prospect_for(host_, hello, peer);
   if (!known && known.error().kind == Error::Kind::kNotFound) return std::nullopt;
   if (!known) return reject(true, known.error().message);

@@ -50,6 +50,7 @@ class Arrivals {
   Stores& stores_;
   Debriefs& debriefs_;
   MoveKeys& move_keys_;
+  Domains domains_{host_.config.libvirt.run_dir};
   std::deque<Refusal> refusals_;  // The latest.
   // The migration that a helper is building. That takes time by the VM's size, and holds the door.
   Synchronized<std::optional<MigrationId>> beginning_;

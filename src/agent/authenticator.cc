@@ -85,7 +85,9 @@ Result<Ticket> Authenticator::ticket_of(const VmmSession& vmm, const Record& mig
 
 Namesake Authenticator::namesake_of(const std::string& vm, const Record& migration,
                                     bool only_booted) const {
-  if (was_booted_again(migration)) return Namesake::kSame;
+  const Result<bool> was_booted = was_booted_again(migration);
+  if (!was_booted) return Namesake::kUnknown;
+  if (*was_booted) return Namesake::kSame;
   Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vm, only_booted);
   auto is_same = [&](const Uuid& uuid) { return draw_ticket(uuid, migration) == migration.ticket; };
   if (!uuids) return Namesake::kUnknown;
@@ -93,7 +95,7 @@ Namesake Authenticator::namesake_of(const std::string& vm, const Record& migrati
   return std::ranges::any_of(*uuids, is_same) ? Namesake::kSame : Namesake::kOther;
 }
 
-bool Authenticator::was_booted_again(const Record& migration) const {
+Result<bool> Authenticator::was_booted_again(const Record& migration) const {
   const std::filesystem::path& socket = config_.local.vmm_socket;
   const std::string id = to_string(migration.id);
   auto is_its_own = [&](const std::string& signature) {
@@ -101,8 +103,8 @@ bool Authenticator::was_booted_again(const Record& migration) const {
     return uuid ? draw_ticket(*uuid, migration) == migration.ticket
                 : signature == std::to_string(migration.ticket.value);
   };
-  return vmm::move_notice::has_boot(socket, id) &&
-         std::ranges::any_of(vmm::move_notice::signatures(socket, id), is_its_own);
+  if (!PF_TRY(vmm::move_notice::find_boot(socket, id).known())) return false;
+  return std::ranges::any_of(PF_TRY(vmm::move_notice::signatures(socket, id)), is_its_own);
 }
 
 bool Authenticator::sign_boot(const VmmSession& vmm, MigrationId move) const {
@@ -110,16 +112,18 @@ bool Authenticator::sign_boot(const VmmSession& vmm, MigrationId move) const {
   Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vmm.name(), /*only_booted=*/false);
   if (!uuids || uuids->size() != 1 || vmm.has_exited()) return false;
   const std::string uuid = to_text(uuids->front());
-  vmm::move_notice::note_managed_boot(socket, vmm.name(), vmm.presence_id(), uuid);
-  return std::ranges::count(vmm::move_notice::signatures(socket, to_string(move)), uuid) > 0;
+  if (!vmm::move_notice::note_managed_boot(socket, vmm.name(), vmm.presence_id(), uuid))
+    return false;
+  const auto signatures = vmm::move_notice::signatures(socket, to_string(move));
+  return signatures && std::ranges::count(*signatures, uuid) > 0;
 }
 
 // libvirt's files are left alone unless a move of that name is open, which is rare.
-void Authenticator::sign_arrival(const VmmSession& vmm) const {
+Result<> Authenticator::sign_arrival(const VmmSession& vmm) const {
   const std::filesystem::path& socket = config_.local.vmm_socket;
-  if (auto open = vmm::move_notice::of_vm(socket, vmm.name()); !open || open->empty()) return;
+  if (PF_TRY(vmm::move_notice::of_vm(socket, vmm.name())).empty()) return {};
   Result<std::vector<Uuid>> uuids = domains_.uuids_of_live(vmm.name(), /*only_booted=*/false);
-  vmm::move_notice::note_managed_boot(
+  return vmm::move_notice::note_managed_boot(
       socket, vmm.name(), vmm.presence_id(),
       uuids && uuids->size() == 1 ? to_text(uuids->front()) : std::to_string(vmm.ticket().value));
 }

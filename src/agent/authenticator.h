@@ -35,11 +35,11 @@ class Authenticator {
   Namesake namesake_of(const std::string& vm, const Record& migration, bool only_booted) const;
 
   // Whether the migration's notice has the note of a boot with its own ticket or UUID.
-  bool was_booted_again(const Record& migration) const;
+  Result<bool> was_booted_again(const Record& migration) const;
   // Leaves such a note for a domain that has attached. Returns whether that of `move` has it now.
   bool sign_boot(const VmmSession& vmm, MigrationId move) const;
   // The same for a VM with a manager that this host has just been handed.
-  void sign_arrival(const VmmSession& vmm) const;
+  Result<> sign_arrival(const VmmSession& vmm) const;
 
   // Whether libvirtd says that the job which moves the VMM's domain here, or away, is over. That is
   // also true of a VM that is not libvirt's. It waits for libvirtd, but not once `is_moot()`.

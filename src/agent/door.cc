@@ -48,7 +48,7 @@ Result<> Door::check_no_reboot_is_due() const {
     return fail(Error::Kind::kRefused, "that host is shutting down; name another");
   }
   // It may have been taken out of its fleet since.
-  if (!reboot_notice::read(config_.local.vmm_socket).empty()) {
+  if (!reboot_notice::read(config_.local.vmm_socket).is_absent()) {
     return fail(Error::Kind::kRefused, "that host has been granted a reboot; name another");
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 
@@ -13,5 +14,28 @@ constexpr uint64_t domain_ticket(std::string_view uuid_or_name) {
   for (unsigned char letter : uuid_or_name) hash = (hash ^ letter) * 1099511628211U;
   return hash | 1;
 }
+
+constexpr bool is_uuid(std::string_view text) {
+  auto fits = [](char letter, char form) {
+    return form == '-' ? letter == '-'
+                       : std::string_view("0123456789abcdefABCDEF").contains(letter);
+  };
+  return std::ranges::equal(text, std::string_view("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"), fits);
+}
+
+// The name and the ticket that a domain's QEMU presents. One of the two comes from its UUID.
+struct DomainId {
+  std::string_view vm;
+  uint64_t ticket = 0;
+
+  // Whether both have one UUID, whatever they were called.
+  constexpr bool is_same_domain(const DomainId& other) const {
+    if (ticket == 0 || other.ticket == 0) return false;
+    auto has = [](const DomainId& id, uint64_t hash) {
+      return id.ticket == hash || (is_uuid(id.vm) && domain_ticket(id.vm) == hash);
+    };
+    return has(other, ticket) || (is_uuid(vm) && has(other, domain_ticket(vm)));
+  }
+};
 
 }  // namespace pageferry

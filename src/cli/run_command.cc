@@ -16,15 +16,16 @@ namespace {
 
 // The adapter has the last word, but only once QEMU has opened the images.
 bool has_fence_missed_last_run(const vmm::Boot& boot, std::span<const std::string> command) {
-  const fence::Move move = vmm::departure_record::move_of(boot.socket, boot.vm);
-  if (move.id == 0) return false;
+  const Result<fence::Move> move = vmm::departure_record::move_of(boot.socket, boot.vm);
+  if (!move) return true;
+  if (move->id == 0) return false;
   std::vector<std::string> images = qemu::files_named_in(command);
   std::erase_if(images, [](const std::string& path) {
     return ::getxattr(path.c_str(), fence::MarkFile::kAttribute, nullptr, 0) < 0;
   });
   fence::Fence fence(boot.vm, 0, fence::Fence::ImageLocks::kTheVmms, fence::find_directory());
   fence.set_disks(images);
-  return fence.check() && fence.has_missed_last_run(move);  // Or else it refuses the boot itself.
+  return fence.check() && fence.has_missed_last_run(*move);  // Or else it refuses the boot itself.
 }
 
 }  // namespace

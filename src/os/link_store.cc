@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 std::unexpected<Error> fail_at(const char* step, const fs::path& file) {
   using enum Error::Kind;
-  const Error::Kind kind = errno == ENOTDIR ? kNotFound : errno == EINVAL ? kInvalid : kFailed;
+  const Error::Kind kind = errno == EINVAL ? kInvalid : kFailed;
   return std::unexpected(Error{kind, fail_errno("{} {}", step, file.native()).error().message});
 }
 
@@ -46,22 +46,19 @@ Result<> LinkStore::remove(const std::string& name) const {
   return fail_errno("removing {}", link.native());
 }
 
-Result<std::optional<std::string>> LinkStore::get(const std::string& name) const {
+Result<> LinkStore::rename(const std::string& name, const std::string& new_name) const {
+  const fs::path link = folder_ / new_name;
+  if (::rename((folder_ / name).c_str(), link.c_str()) == 0) return {};
+  return fail_errno("making {}", link.native());
+}
+
+Lookup<std::string> LinkStore::get(const std::string& name) const {
   const fs::path link = folder_ / name;
   std::array<char, PATH_MAX> text;
   const ssize_t size = ::readlink(link.c_str(), text.data(), text.size());
   if (size >= 0) return std::string(text.data(), size);
-  if (errno == ENOENT) return std::nullopt;
+  if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
   return fail_at("reading", link);
-}
-
-std::string LinkStore::get_or_empty(const std::string& name) const {
-  return get(name).value_or(std::nullopt).value_or("");
-}
-
-bool LinkStore::has(const std::string& name) const {
-  struct stat link{};
-  return ::lstat((folder_ / name).c_str(), &link) == 0;
 }
 
 bool LinkStore::is_own(const std::string& name) const {
@@ -73,7 +70,7 @@ Result<std::vector<std::string>> LinkStore::names() const {
   auto close = [](DIR* open) { ::closedir(open); };
   const std::unique_ptr<DIR, decltype(close)> stream(::opendir(folder_.c_str()));
   std::vector<std::string> names;
-  if (!stream && errno == ENOENT) return names;
+  if (!stream && (errno == ENOENT || errno == ENOTDIR)) return names;
   while (stream) {
     errno = 0;
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has this stream.

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "base/lookup.h"
 
 namespace pageferry {
 
@@ -13,7 +13,8 @@ namespace pageferry {
 // from the moment that it exists, and needs neither a descriptor nor a page of a full /run. Nothing
 // is flushed. Several threads or processes may use a folder, if no two write one name at once.
 //
-// An error is kNotFound if the folder is something else, and kInvalid if an entry is no link.
+// A folder that is missing, or is something else, has no entries. An error is kInvalid if an entry
+// is no link.
 class LinkStore {
  public:
   enum class Readers : bool { kOwner, kAll };
@@ -27,14 +28,12 @@ class LinkStore {
   Result<> put(const std::string& name, const std::string& text) const;
   // Adds an entry without a text to a folder that exists. It leaves one that is there alone.
   Result<> add_flag(const std::string& name) const;
+  // Needs no free inode, unlike the two above.
+  Result<> rename(const std::string& name, const std::string& new_name) const;
   // It succeeds if there is no such entry.
   Result<> remove(const std::string& name) const;
 
-  // Returns nothing only if there is no such entry.
-  Result<std::optional<std::string>> get(const std::string& name) const;
-  // For a reader to whom an entry that cannot be read is as good as none.
-  std::string get_or_empty(const std::string& name) const;
-  bool has(const std::string& name) const;
+  Lookup<std::string> get(const std::string& name) const;
   // Whether this process's user has made the entry.
   bool is_own(const std::string& name) const;
   // Leaves out the names that begin with a dot, as those of put()'s drafts do.

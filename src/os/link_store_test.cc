@@ -20,11 +20,11 @@ class LinkStoreTest : public testing::Test {
 TEST_F(LinkStoreTest, AnEntryIsALinkWhoseTargetIsTheText) {
   ASSERT_TRUE(store_.put("db", "old") && store_.put("db", "two\nlines") && store_.add_flag("db.x"));
   EXPECT_EQ(fs::read_symlink(scratch_ / "store/db"), "two\nlines");
-  EXPECT_EQ(store_.get("db"), "two\nlines");
-  EXPECT_TRUE(store_.has("db.x") && store_.is_own("db.x"));
+  EXPECT_EQ(store_.get("db").known(), "two\nlines");
+  EXPECT_TRUE(store_.get("db.x").is_found() && store_.is_own("db.x"));
   EXPECT_THAT(store_.names().value(), UnorderedElementsAre("db", "db.x"));
   ASSERT_TRUE(store_.remove("db") && store_.remove("db"));
-  EXPECT_EQ(store_.get("db").value(), std::nullopt);
+  EXPECT_TRUE(store_.get("db").is_absent());
 }
 
 TEST_F(LinkStoreTest, ADraftThatACrashHasLeftIsNeitherListedNorInTheWay) {
@@ -32,16 +32,19 @@ TEST_F(LinkStoreTest, ADraftThatACrashHasLeftIsNeitherListedNorInTheWay) {
   fs::create_symlink("draft", scratch_ / "store/.db.new");
   EXPECT_THAT(store_.names().value(), UnorderedElementsAre("db"));
   ASSERT_TRUE(store_.put("db", "new"));
-  EXPECT_EQ(store_.get("db"), "new");
+  EXPECT_EQ(store_.get("db").known(), "new");
 }
 
 TEST_F(LinkStoreTest, OnlyAMissingFolderOrEntryCountsAsNone) {
   EXPECT_THAT(store_.names().value(), IsEmpty());
-  EXPECT_EQ(store_.get("db").value(), std::nullopt);
+  EXPECT_TRUE(store_.get("db").is_absent());
   const LinkStore file(scratch_.write("file", ""));
-  EXPECT_EQ(file.names().error().kind, Error::Kind::kNotFound);
-  EXPECT_EQ(file.get("db").error().kind, Error::Kind::kNotFound);
-  EXPECT_EQ(LinkStore(scratch_.path()).get("file").error().kind, Error::Kind::kInvalid);
+  EXPECT_THAT(file.names().value(), IsEmpty());
+  EXPECT_TRUE(file.get("db").is_absent());
+  EXPECT_EQ(LinkStore(scratch_.path()).get("file").doubt().kind, Error::Kind::kInvalid);
+  fs::create_symlink("loop", scratch_ / "loop");
+  EXPECT_FALSE(LinkStore(scratch_ / "loop").names());
+  EXPECT_TRUE(LinkStore(scratch_ / "loop").get("db").is_unknown());
 }
 
 TEST_F(LinkStoreTest, OthersMayReadOnlyAStoreThatIsMeantForThem) {

@@ -24,10 +24,11 @@ std::string kernels_boot_id() {
 }
 
 // One who may not read the boot id takes it for current, as it is in /run.
-std::string read_current(const fs::path& vmm_socket, const char* ending) {
+Lookup<std::string> read_current(const fs::path& vmm_socket, const char* ending) {
   const auto [links, name] = entry_beside(vmm_socket, ending);
-  const std::string text = links.get_or_empty(name);
-  return !text.empty() && text.starts_with(kernels_boot_id()) ? text : "";
+  const std::optional<std::string> text = PF_TRY(links.get(name).known());
+  if (!text || !text->starts_with(kernels_boot_id())) return std::nullopt;
+  return *text;
 }
 
 }  // namespace
@@ -38,24 +39,29 @@ Result<> post(const fs::path& vmm_socket, const std::string& grant) {
                        : links.put(name, fmt::format("{} {}", kernels_boot_id(), grant));
 }
 
-std::string read(const fs::path& vmm_socket) {
-  std::string text = read_current(vmm_socket, ".reboot");
-  return text.substr(text.find(' ') + 1);
+Lookup<std::string> read(const fs::path& vmm_socket) {
+  const Lookup<std::string> text = read_current(vmm_socket, ".reboot");
+  return text.is_found() ? text->substr(text->find(' ') + 1) : text;
 }
 
 Result<> check_none(const fs::path& vmm_socket) {
+  const Lookup<std::string> grant = read(vmm_socket);
+  if (grant.is_unknown()) {
+    return fail(Error::Kind::kRefused, "this host may have been granted a reboot: {}",
+                grant.doubt().message);
+  }
   if (is_shutting_down(vmm_socket)) {
     return fail(Error::Kind::kRefused,
                 "this host is shutting down, which would end the VM; use another host");
   }
-  if (read(vmm_socket).empty()) return {};
+  if (grant.is_absent()) return {};
   return fail(Error::Kind::kRefused,
               "this host has been granted a reboot, which would end the VM; use another host, or "
               "have the reboot agent give its lock back");
 }
 
 bool is_shutting_down(const fs::path& vmm_socket) {
-  return !read_current(vmm_socket, ".shutdown").empty();
+  return !read_current(vmm_socket, ".shutdown").is_absent();
 }
 
 }  // namespace pageferry::reboot_notice

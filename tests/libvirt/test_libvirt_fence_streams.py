@@ -42,6 +42,7 @@ class Suspended:
 
     def make_stale(self):
         self.domain.fields["disk"] = self.twin
+        self.there.agent.forget_departure("db1")  # The boot guard would refuse the boot.
         self.there.virsh("create", self.domain.xml())
         self.there.virsh("destroy", "db1")
         with pytest.raises(VirshError, match="this copy is stale"):

@@ -16,6 +16,6 @@ A domain on a network disk moved from alpha to beta. With either agent killed, `
 | The same rule for a domain without a disk | It would save one comparison, but cost such a domain its unattended evacuation, and there is no disk to damage |
 | To look at the marks at the boot, as `pageferry run` does | `pageferry-qemu` asks before QEMU has opened its disks, and only QEMU can reach a mark that is not on a file |
 
-**What is left.** The source's word is believed, so a domain's first move to a host that shares no mark with it still leaves a record that silence overrules. A departure by QEMU's own migration leaves no record. b1b81e6d's agent writes a lead, and its `pageferry-qemu` starts a domain without an agent.
+**What is left.** A first move to [a host that shares no mark](unshared-fence-passes-for-one.md), and [a departure by QEMU's own migration](qemus-departure-left-no-record.md), were cured later. b1b81e6d's agent writes a lead, and its `pageferry-qemu` starts a domain without an agent.
 
 **Tests.** [test_libvirt_unfenced_departures.py](../../../tests/libvirt/test_libvirt_unfenced_departures.py).

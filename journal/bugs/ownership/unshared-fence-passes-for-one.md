@@ -10,6 +10,17 @@ Found by reading, and then shown. Each host had a directory of its own, as witho
 This had once been rejected, since each block migration would say so. But there it is true.
 A new image ends that verdict, since it may be shared. At first it did not, and a tester's failover needed an operator's word.
 
-**What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host. A boot on a host that the VM has left [finds out for itself](unfenced-vm-is-recorded-as-fenced.md).
+**A domain's first move** to such a host still left a record that silence overrules, and a boot on its former host ran it twice. `pageferry run` [finds that out for itself](unfenced-vm-is-recorded-as-fenced.md), but the emulator asks before QEMU has opened any disk.
+Now the agent keeps a record that it has left to the fence. Once the machine is built, the adapter looks at the marks, and asks again as an unfenced VM if a disk keeps none, or if a mark has the departure's state as still fresh, or says that the VM has left that image.
 
-**Test.** `test_but_a_full_mark_refuses_none_that_was_saved_without_it` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py).
+| not chosen | why |
+| --- | --- |
+| The destination tells the source that its marks lack the VM | It says nothing of what happens after the move, and needs both adapters to be new |
+| The rule of `pageferry run`, for which any image without a later entry is suspect | Nova makes a local disk anew in an evacuation, and that would have needed an operator's word |
+| Any fresh saved state | A domain that its next host has saved at a shutdown would have needed one too |
+
+It costs such a boot a second wait of 3 s, and the refusal comes after QEMU has opened the disks.
+
+**What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host.
+
+**Test.** `test_but_a_full_mark_refuses_none_that_was_saved_without_it` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `test_a_fence_that_the_hosts_do_not_share_admits_no_boot_in_silence` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).

@@ -40,23 +40,27 @@ Result<> Boots::check(const vmm::MayBoot& question, pid_t caller) {
 }
 
 bool Boots::needs_denial(const vmm::MayBoot& question) const {
-  const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
-  return left && left->ticket == question.ticket && left->needs_denial();
+  const Lookup<Departures::Filed> left = host_.departures.find(question.name, question.ticket);
+  if (!left.is_found()) return left.is_unknown();
+  Departure departure = left->departure;
+  if (question.is_unfenced) departure.note_no_fence();
+  return departure.needs_denial();
 }
 
-// A manager moves its VMs unseen too, so a refusal does not make the record firm.
+// A manager moves its VMs unseen too, so a refusal does not make the record firm. A QEMU that is
+// left to its fence asks again if that cannot tell, and the record stays for it.
 Result<> Boots::check_managed(const vmm::MayBoot& question) {
-  const std::optional<Departure> left = host_.departures.find(question.name).value_or(std::nullopt);
-  const boot_rule::Boot boot{.vm = question.name, .ticket = question.ticket};
-  if (!boot_rule::is_of(boot, left)) return {};
-  PF_TRY(whereabouts::check_departure(host_, boot, left));
-  std::ignore = host_.departures.forget_unless_changed(question.name, left);
+  const auto left = PF_TRY(host_.departures.find(question.name, question.ticket).known());
+  if (!left) return {};
+  if (PF_TRY(whereabouts::check_departure(host_, left->as_booted(question.is_unfenced),
+                                          left->departure)) == boot_rule::Admission::kCleared)
+    std::ignore = host_.departures.forget_unless_changed(left->entry, left->departure);
   return {};
 }
 
 Result<> Boots::forget_departure(const std::string& vm) {
   PF_TRY(validate_vm_name(vm));
-  const std::optional<Departure> seen = PF_TRY(host_.departures.find(vm));
+  const std::optional<Departure> seen = PF_TRY(host_.departures.find(vm).known());
   // A move that is open may yet run the VM elsewhere.
   if (seen && is_open(vm, seen->move)) {
     return fail(Error::Kind::kRefused,
@@ -64,6 +68,7 @@ Result<> Boots::forget_departure(const std::string& vm) {
                 "abandon {0} --yes` first",
                 seen->move, vm);
   }
+  PF_TRY(host_.departures.forget_those_aside(vm));
   return host_.departures.forget_unless_changed(vm, seen);
 }
 
@@ -84,8 +89,8 @@ Result<std::optional<Departure>> Boots::look(const vmm::Boot& boot, pid_t caller
   if (boot.may_have_begun) return std::nullopt;
   PF_TRY(check_is_not_expected(boot.vm, caller));
   if (boot.is_unfenced) host_.departures.note_no_fence(boot.vm, std::nullopt);
-  std::optional<Departure> left = PF_TRY(host_.departures.find(boot.vm));
-  const Result<> may_boot = whereabouts::check_departure(host_, boot.for_rule(), left);
+  std::optional<Departure> left = PF_TRY(host_.departures.find(boot.vm).known());
+  const auto may_boot = whereabouts::check_departure(host_, boot.for_rule(), left);
   if (!may_boot && left && !left->address.empty()) host_.departures.make_firm(boot.vm);
   PF_TRY(may_boot);
   return left;

@@ -4,6 +4,8 @@
 #include <array>
 #include <sstream>
 
+#include "os/random.h"
+
 namespace pageferry::question_form {
 namespace {
 
@@ -81,6 +83,12 @@ wire::Hello question(MigrationId id, const std::string& vm, Ticket ticket, const
           .ticket = ticket,
           .traits = fmt::format("{}{}{} {}", circle, kAsker, asker.port, asker.host),
           .purpose = wire::Purpose::kDryRun};
+}
+
+wire::Hello question_by_nobody(const std::string& vm, Ticket ticket) {
+  wire::Hello hello = question(draw_random<MigrationId>(), vm, ticket, {});
+  hello.traits.clear();
+  return hello;
 }
 
 std::optional<Asker> asker_in(const wire::Hello& question) {

@@ -21,6 +21,8 @@ struct Asker {
 };
 
 wire::Hello question(MigrationId id, const std::string& vm, Ticket ticket, const Asker& asker);
+// One that no boot has caused, and that the other host therefore takes no note of.
+wire::Hello question_by_nobody(const std::string& vm, Ticket ticket);
 std::optional<Asker> asker_in(const wire::Hello& question);
 
 // `version` is that of the question.

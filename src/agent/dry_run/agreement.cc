@@ -96,6 +96,15 @@ Result<wire::Prospect> give_key_to_destination(const Host& host, wire::Hello off
   return taken;
 }
 
+Result<std::string> find_agent_at(const Host& host, const wire::Hello& question,
+                                  const std::string& address) {
+  auto call = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
+    PF_TRY(ask_for_reply(host, record, Channel::kUrgent, question, rest));
+    return Inquiry{};
+  };
+  return agree(host, address, kPatience, call);
+}
+
 std::string ask_for_objection(const Host& host, const wire::Hello& question,
                               const std::string& address) {
   std::string objection;

@@ -18,6 +18,10 @@ Result<std::string> agree_with_destination(const Host& host, const Vm& vm,
 Result<wire::Prospect> give_key_to_destination(const Host& host, wire::Hello offer,
                                                const std::string& address);
 
+// Returns the name of the agent at that address, if it gives any reply to `question`.
+Result<std::string> find_agent_at(const Host& host, const wire::Hello& question,
+                                  const std::string& address);
+
 // Sends `question` to the agent at that address, and returns the reason if that rejects it. It is
 // empty after any other answer, or none.
 std::string ask_for_objection(const Host& host, const wire::Hello& question,

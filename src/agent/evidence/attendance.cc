@@ -89,7 +89,7 @@ bool Attendance::awaits_unheard_vmm(const std::string& id,
   const std::filesystem::path& socket = host_.config.local.vmm_socket;
   // The move's own VMM is no boot.
   if (past && past->has_presence_id()) heard.vmms.push_back(past->presence_id());
-  if (auto own = past ? std::nullopt : vmm::move_notice::holder_of(socket, id))
+  if (const auto own = vmm::move_notice::holder_of(socket, id); !past && own.is_found())
     heard.vmms.push_back(*own);
   return !vmm::check_all_attached(socket, heard.vmms);
 }

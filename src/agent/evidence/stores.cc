@@ -7,7 +7,6 @@
 #include "core/ownership/attempts.h"
 #include "core/ownership/routing.h"
 #include "core/ownership/staleness.h"
-#include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry {
 
@@ -17,8 +16,7 @@ std::optional<ownership::Move> Stores::saved(MigrationId id) {
 
 ownership::Evidence Stores::evidence_on(const ownership::Move& copy) {
   return {.saved = saved(copy.id),
-          .boot_is_noted =
-              vmm::move_notice::has_boot(host_.config.local.vmm_socket, to_string(copy.id)),
+          .boot_is_noted = may_have_been_booted(host_, to_string(copy.id)),
           .vmms = vmms_of(copy.vm),
           .under_way = moves_under_way(copy.vm),
           .history = moves_of(copy.vm, host_.history->of_vm(copy.vm))};
@@ -28,7 +26,7 @@ ownership::ManagersEvidence Stores::managers_evidence_on(const ownership::Move& 
   if (copy.role != Role::kSource) return {};
   for (const Record& record : roster_.records()) {
     if (record.id != copy.id) continue;
-    return {.has_booted_it = authenticator_.was_booted_again(record),
+    return {.has_booted_it = authenticator_.was_booted_again(record) != false,
             .runs_another_vm =
                 record.is_managed() &&
                 host_.namesake_of(copy.vm, record, /*only_booted=*/false) == Namesake::kOther};
@@ -39,7 +37,7 @@ ownership::ManagersEvidence Stores::managers_evidence_on(const ownership::Move& 
 ownership::TakeOverEvidence Stores::evidence_for_take_over(const v1::Migration& copy) {
   const MigrationId id = id_in(copy.id());
   return {.saved = saved(id),
-          .boot_is_noted = vmm::move_notice::has_boot(host_.config.local.vmm_socket, copy.id()),
+          .boot_is_noted = may_have_been_booted(host_, copy.id()),
           .last_attempt = find_in(roster_.under_way(), copy) != nullptr
                               ? attempt_note::read(host_, id)
                               : std::nullopt,
@@ -120,9 +118,12 @@ void Stores::note_boot(const Vm& vm) {
     return one.presence_id() == vm->presence_id() && one.state() == v1::Vm::STATE_RUNNING;
   };
   if (vm->incoming() || std::ranges::none_of(host_.vms.list(), runs)) return;
-  if (!vm->is_managed())
-    vmm::move_notice::note_boot(host_.config.local.vmm_socket, vm->name(), vm->presence_id());
-  if (!vm->is_managed()) host_.history->note_boot_for_lost_records(vm->name());
+  if (!vm->is_managed()) {
+    host_.boot_notes.write(vm->name(), [&socket = host_.config.local.vmm_socket, vm] {
+      return vmm::move_notice::note_boot(socket, vm->name(), vm->presence_id());
+    });
+    host_.history->note_boot_for_lost_records(vm->name());
+  }
   std::vector<Record> records = roster_.records();
   for (const ownership::Move& past : moves_of(vm->name(), host_.history->of_vm(vm->name()))) {
     if (!is_outdated_by_boot(past, vm->presence_id(), records) ||

@@ -9,6 +9,7 @@
 
 #include "agent/config/config.h"
 #include "agent/host/records/acquaintances.h"
+#include "agent/host/records/boot_notes.h"
 #include "agent/host/records/departures.h"
 #include "agent/host/records/history.h"
 #include "agent/host/resources/host_facts.h"
@@ -40,7 +41,7 @@ struct Host {
   using IsJobOver =
       std::function<Result<bool>(const VmmSession&, Role, const std::function<bool()>&)>;
   // As Authenticator::sign_arrival().
-  using SignArrival = std::function<void(const VmmSession&)>;
+  using SignArrival = std::function<Result<>(const VmmSession&)>;
 
   Host(const Config& configuration, std::optional<TlsContext> identity,
        VmRegistry::Authenticate authenticate, TicketOf find_ticket, NamesakeOf find_namesake,
@@ -105,6 +106,8 @@ struct Host {
   Launches launches{vms, launcher, config.launcher.timeout, config.migration.peer_timeout,
                     reattached_by};
   Departures departures{config.local.vmm_socket, config.state_dir, boot_id};
+  // The ids of the questions for a VM's whereabouts that this agent has open.
+  mutable Synchronized<std::vector<MigrationId>> own_questions;
   Acquaintances acquaintances{config.local.vmm_socket};
   SpareMemory spare_memory;
   HugeReserve huge_reserve;
@@ -140,6 +143,8 @@ struct Host {
                        .hash_threads = hash_threads(),
                        .kept_events = kKeptEvents,
                        .reattached_by = reattached_by}};
+
+  BootNotes boot_notes{is_stopping};
 };
 
 }  // namespace pageferry

@@ -12,6 +12,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/domain_ticket.h"
 #include "base/units.h"
 #include "base/vm_spec.h"
 #include "daemon/printable.h"
@@ -137,13 +138,6 @@ bool was_written_since(const fs::path& file, int64_t unix_ms) {
   struct stat facts{};
   return ::stat(file.c_str(), &facts) == 0 &&
          facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000 > unix_ms;
-}
-
-bool is_uuid(std::string_view name) {
-  auto fits = [](char letter, char form) {
-    return form == '-' ? letter == '-' : std::isxdigit(static_cast<unsigned char>(letter)) != 0;
-  };
-  return std::ranges::equal(name, std::string_view("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"), fits);
 }
 
 Uuid parse_uuid(std::string text) {
@@ -298,6 +292,34 @@ Result<std::vector<Uuid>> Domains::uuids_of_live(const std::string& vm, bool onl
       uuids.push_back(parse_uuid(uuid));
   }
   return uuids;
+}
+
+// A command line is read only once, since that takes a lock which the guest's faults need too.
+Result<std::vector<Domains::Live>> Domains::live() {
+  const std::vector<Live> before = live_.load();
+  std::vector<Live> all;
+  for (const std::string& name : PF_TRY(names())) {
+    const pid_t qemu = PF_TRY(writer_of(run_dir_ / (name + ".pid")));
+    auto known = std::ranges::find_if(
+        before, [&](const Live& one) { return one.domain == name && one.qemu == qemu; });
+    if (known != before.end()) all.push_back(*known);
+    if (known != before.end() || qemu == 0) continue;
+    std::ifstream in(proc_ / std::to_string(qemu) / "cmdline");
+    if (!in && (::kill(qemu, 0) == 0 || errno != ESRCH))
+      return fail("the QEMU of {} cannot be seen in /proc", printable(name));
+    for (std::string option, uuid; std::getline(in, uuid, '\0'); option = uuid) {
+      if (option != "-uuid") continue;
+      const bool is_plain = validate_vm_name(name).has_value();
+      all.push_back({name, is_plain ? name : uuid, {domain_ticket(is_plain ? uuid : name)}, qemu});
+      break;
+    }
+  }
+  live_.store(all);
+  return all;
+}
+
+bool Domains::has_started_since(const Live& domain, int64_t unix_ms) const {
+  return was_written_since(run_dir_ / (domain.domain + ".pid"), unix_ms);
 }
 
 Result<Uuid> Domains::uuid_of(const Qemu& qemu) const {

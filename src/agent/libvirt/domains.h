@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/libvirt/libvirtd.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/synchronized.h"
 #include "base/units.h"
@@ -60,6 +61,17 @@ class Domains {
   // What the living QEMUs that go by this name say of themselves. `only_booted` leaves out those
   // that were started to take a domain from a stream.
   Result<std::vector<Uuid>> uuids_of_live(const std::string& vm, bool only_booted) const;
+
+  // A domain whose QEMU lives, with the name and the ticket that this presents or would present.
+  struct Live {
+    std::string domain;  // libvirt's name.
+    std::string vm;
+    Ticket ticket;
+    pid_t qemu = 0;
+  };
+  // Fails unless all of them can be told.
+  Result<std::vector<Live>> live();
+  bool has_started_since(const Live& domain, int64_t unix_ms) const;
 
   // This needs libvirtd, and waits for it. Fails unless that QEMU has the domain afterwards.
   Result<Uuid> uuid_of(const Qemu& qemu) const;
@@ -131,6 +143,7 @@ class Domains {
   mutable Synchronized<Instant> looks_up_again_at_;  // And for told_uuid().
   Synchronized<Instant> doubts_again_at_;            // And for is_left_over().
   Synchronized<Uuids> uuids_;
+  Synchronized<std::vector<Live>> live_;
   // When each file that is_left_over() has found was last written, by libvirt's name.
   Synchronized<std::map<std::string, std::filesystem::file_time_type>> left_over_;
 };

@@ -38,7 +38,8 @@ DiskStore::DiskStore(const fs::path& dir, fs::path vmm_socket, std::string boot_
       writer_(std::bind_front(&DiskStore::write_copies, this)) {
   v1::Grant posted;
   uint64_t number = 0;
-  std::istringstream(reboot_notice::read(vmm_socket_)) >> *posted.mutable_boot_id() >> number;
+  if (const Lookup<std::string> notice = reboot_notice::read(vmm_socket_); notice.is_found())
+    std::istringstream(*notice) >> *posted.mutable_boot_id() >> number;
   posted.set_number(number);
   if (posted.boot_id() == boot_id_ && (!granted() || number > grant_.number())) grant_ = posted;
   // A grant that is on the disk stands, even if it cannot be posted.

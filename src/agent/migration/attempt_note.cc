@@ -23,9 +23,11 @@ Result<> write(const Host& host, MigrationId id, AttemptId attempt) {
 }
 
 std::optional<AttemptId> read(const Host& host, MigrationId id) {
-  const std::string text = notes_of(host).get_or_empty(to_string(id));
-  if (text.empty()) return std::nullopt;
-  return AttemptId{std::strtoull(text.c_str(), nullptr, 10)};
+  const Lookup<std::string> note = notes_of(host).get(to_string(id));
+  if (note.is_absent()) return std::nullopt;
+  // No attempt has that id, so a note that cannot be read calls none of the known ones the last.
+  if (note.is_unknown()) return AttemptId{UINT64_MAX};
+  return AttemptId{std::strtoull(note->c_str(), nullptr, 10)};
 }
 
 }  // namespace pageferry::attempt_note

@@ -18,8 +18,9 @@ inline vmm::Departure::Refuses judge_departure(const Host& host, const Record& m
     return move.is_managed() && *why_none == kNoDiskToFence ? kIfItRuns : kUnlessDenied;
   }
   // A VMM that has gone, or has only just attached again, has told nothing.
-  const std::optional<vmm::Departure> left = host.departures.find(vm.name()).value_or(std::nullopt);
-  if (left && left->move == to_string(move.id)) return left->refuses;
+  const Lookup<vmm::Departure> left = host.departures.find(vm.name());
+  if (left.is_unknown()) return kUnlessDenied;
+  if (left.is_found() && left->move == to_string(move.id)) return left->refuses;
   // If it had no fence, no mark names this move, and a boot without a manager finds that out.
   return is_picked_up && !move.is_managed() ? kUnlessFenced : kUnlessDenied;
 }
@@ -37,12 +38,17 @@ inline Result<> note_departure(Host& host, const Record& move, VmmSession& vm, b
   return move.is_managed() && !departure.needs_denial() ? Result<>() : noted;
 }
 
+// Whether a boot has left its note on that move, or that cannot be read.
+inline bool may_have_been_booted(const Host& host, const std::string& move) {
+  return !vmm::move_notice::find_boot(host.config.local.vmm_socket, move).is_absent();
+}
+
 // For a migration that is not under way. Its notice would refuse boots while no agent runs.
 inline void take_down_notice_if_ended(const Host& host, const std::string& id) {
   const std::filesystem::path& socket = host.config.local.vmm_socket;
-  std::optional<vmm::PresenceId> holder = vmm::move_notice::holder_of(socket, id);
+  const Lookup<vmm::PresenceId> holder = vmm::move_notice::holder_of(socket, id);
   // One that lives may be another attempt's, and takes it down as that ends.
-  if (!holder || vmm::may_be_present(socket, *holder)) return;
+  if (!holder.is_found() || vmm::may_be_present(socket, *holder)) return;
   std::optional<v1::Migration> past = host.history->find(id);
   if (past && has_ended(*past) && !awaits_last_word(*past)) vmm::move_notice::take_down(socket, id);
 }

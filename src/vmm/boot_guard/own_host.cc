@@ -3,7 +3,6 @@
 #include "os/poll_until.h"
 #include "os/reboot_notice.h"
 #include "os/wait.h"
-#include "vmm/boot_guard/departure_record.h"
 #include "vmm/boot_guard/move_notice.h"
 
 namespace pageferry::vmm {
@@ -43,12 +42,15 @@ Result<> look_before_calling(const Boot& boot) {
                              [&] { return check_own_boot(boot, /*was_admitted=*/true); });
 }
 
-Result<std::optional<Departure>> find_departure(const Boot& boot) {
-  return departure_record::read(departure_record::folder_beside(boot.socket), boot.vm);
+Lookup<departure_record::Filed> find_departure(const Boot& boot) {
+  return departure_record::find(departure_record::folder_beside(boot.socket), boot.vm, boot.ticket);
 }
 
 Result<> check_needs_no_agent(const Boot& boot) {
-  return boot_rule::check_departure(boot.for_rule(), PF_TRY(find_departure(boot)), nullptr);
+  const std::optional<departure_record::Filed> left = PF_TRY(find_departure(boot).known());
+  if (left)
+    PF_TRY(boot_rule::check_departure(left->as_booted(boot.is_unfenced), left->departure, nullptr));
+  return {};
 }
 
 Result<> check_own_boot(const Boot& boot, bool was_admitted) {

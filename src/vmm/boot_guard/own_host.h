@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "vmm/boot_guard/departure_record.h"
 #include "vmm/boot_guard/rule/rule.h"
 #include "vmm/presence.h"
 
@@ -39,8 +40,7 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 Result<> look_before_calling(const Boot& boot);
 // And this one afterwards. Without an agent's word, it also fails for a VM that has left.
 Result<> check_own_boot(const Boot& boot, bool was_admitted);
-// The record for the name of its VM, if there is one.
-Result<std::optional<Departure>> find_departure(const Boot& boot);
+Lookup<departure_record::Filed> find_departure(const Boot& boot);
 // Fails if the VM has left, and only another host's answer can admit this boot.
 Result<> check_needs_no_agent(const Boot& boot);
 

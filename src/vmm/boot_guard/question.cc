@@ -12,8 +12,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kPatienceAfterADeparture = 10s;
 
 Result<Message> ask_agent(const Boot& boot) {
-  const std::optional<Departure> left = PF_TRY(find_departure(boot));
-  Instant deadline = now() + (left ? kPatienceAfterADeparture : kPatience);
+  const Instant deadline =
+      now() + (find_departure(boot).is_absent() ? kPatience : kPatienceAfterADeparture);
   Fd socket = PF_TRY(connect_to_agent(boot.socket));
   PF_TRY(send(socket, MayBoot{boot.vm, boot.is_unfenced, boot.ticket}));
   for (pollfd readable{.fd = socket.get(), .events = POLLIN}; now() < deadline;) {
@@ -41,7 +41,10 @@ Result<> ask_whether_it_may_boot(const Boot& boot) {
 }
 
 Result<> ask_if_it_has_left(const Boot& boot) {
-  if (!boot_rule::must_ask_agent(boot.for_rule(), find_departure(boot).value_or(std::nullopt)))
+  const Lookup<departure_record::Filed> left = find_departure(boot);
+  if (left.is_absent()) return {};
+  if (left.is_found() &&
+      !boot_rule::must_ask_agent(left->as_booted(boot.is_unfenced), left->departure))
     return {};
   const Result<Message> answer = ask_agent(boot);
   // A VMM without a manager has yet to attach, and looks at the record itself after that.

@@ -9,7 +9,8 @@ namespace pageferry::vmm {
 Result<> ask_whether_it_may_boot(const Boot& boot);
 
 // The same for a boot that only this host's record of a departure could refuse: one with a manager,
-// or one that the record wrongly leaves to the fence. Without such a record no agent is asked.
+// or one that the record wrongly leaves to the fence. No agent is asked if it is known
+// that there is no such record.
 Result<> ask_if_it_has_left(const Boot& boot);
 
 }  // namespace pageferry::vmm

@@ -9,8 +9,8 @@
 
 // What only a QEMU knows of its VM, and tells its host's agent. It has a socket of its own for
 // that, since a domain that pageferry cannot carry is never attached. Each packet has all the
-// facts, as JSON, so the latest is enough. They are shown and counted, and decide nothing about who
-// owns a VM.
+// facts, as JSON, so the latest is enough. They are shown and counted, and tell where a domain has
+// gone. They give nobody the right to run a VM.
 namespace pageferry::vmm {
 
 inline std::string facts_socket_beside(const std::string& vmm_socket) {

@@ -92,6 +92,10 @@ class Fence {
   // Whether no mark showed the last run of a VM that has left this host by that move, as of the
   // latest check() or take().
   bool has_missed_last_run(const Move& departure);
+  // The same for a VM with a manager, which may have made its disks anew. So it also takes a sign
+  // that the VM has gone on elsewhere from these: a disk that keeps no mark, or a mark that it has
+  // left behind. This includes probe().
+  bool cannot_tell_of(const Move& departure);
 
   // Call it before a save, a load and a resume. It does not wait.
   void set_move(const Move& move) { move_.store(move); }
@@ -108,7 +112,9 @@ class Fence {
   void handle_arrival();
   // Such a stream gets an entry of its own, by bytes that tell it from all others. If its source
   // runs on, it is a snapshot, which comes with its own disks, and is forgotten.
-  void note_stream(std::span<const std::byte> name);
+  // A boot on a backing image outdates only one that goes to a file, since a destination's bases
+  // may be other files.
+  void note_stream(std::span<const std::byte> name, bool is_to_file = false);
   void forget_stream();
   // For a stream that goes to a file, after note_stream(). It fails if an image's mark has had no
   // room for the entry and no other has it, since nothing would ever make that file stale.
@@ -174,8 +180,7 @@ class Fence {
   struct Place {
     std::shared_ptr<MarkStore> file;
     OwnEntry entry;
-    std::optional<Mark> first_seen;        // Of a backing image, which need not name the copy.
-    std::optional<uint32_t> copies_below;  // As the mark has them for the state that is expected.
+    std::optional<Mark> first_seen;  // Of a backing image, which need not name the copy.
     uint64_t identity = 0;
     std::optional<Mark> probed;  // Of an image, once those below it had been read.
     // From a save or a load until the VM is taken, a write after that time makes this copy stale.
@@ -241,7 +246,7 @@ class Fence {
   Result<> try_to_take();
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
   std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
-  Result<> check_below_as_saved() PF_REQUIRES(mutex_);
+  Result<> check_below_as_saved(uint64_t digest) PF_REQUIRES(mutex_);
   Result<> check_can_outdate_save() const PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);

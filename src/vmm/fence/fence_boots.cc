@@ -4,6 +4,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/vm_spec.h"
 #include "vmm/fence/fence.h"
 
 namespace pageferry::fence {
@@ -100,6 +101,23 @@ bool Fence::has_missed_last_run(const Move& departure) {
            place.last_seen.find_pause(vm_) == nullptr &&
            place.last_seen.was_kept_since(vm_, move, departure.began_unix_ms);
   });
+}
+
+bool Fence::cannot_tell_of(const Move& departure) {
+  probe();
+  if (const std::string why = why_none(); !why.empty()) return why != kNoDiskToFence;
+  ScopedLock lock(mutex_);
+  bool was_left = false;
+  for (const Place& place : places_) {
+    if (place.file->kind() == Kind::kBackingImage || is_common_lock(place)) continue;
+    const Mark& mark = place.last_seen;
+    const Mark::Entry* pause = mark.find_pause(vm_);
+    if (mark.was_kept_since(vm_, departure.id, departure.began_unix_ms) &&
+        (pause == nullptr || !pause->is_of(departure.id)))
+      return false;
+    was_left |= pause != nullptr || mark.was_left(vm_);
+  }
+  return was_left;
 }
 
 void Fence::handle_boot() {

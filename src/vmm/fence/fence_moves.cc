@@ -73,7 +73,7 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   Result<> seen = at_each_place(look, Access::kLooks);
   came_unnamed_ = std::ranges::none_of(places_, &Place::names_copy);
   unlock_unheld();
-  return seen ? check_below_as_saved() : seen;
+  return seen ? check_below_as_saved(digest) : seen;
 }
 
 // Nothing, unless there are backing images and each has been read.
@@ -89,11 +89,12 @@ std::optional<uint32_t> Fence::count_copies_below() const {
 
 // This VMM may have first read the backing images only after a boot on one. If it read them before
 // the save, it has seen any such boot for itself, and they need not be the source's files.
-Result<> Fence::check_below_as_saved() {
+Result<> Fence::check_below_as_saved(uint64_t digest) {
   const std::optional<uint32_t> found = count_copies_below();
   auto knew_fewer = [&](const Place& top) {
-    const bool came_first = top.probed && !top.probed->find_below(vm_, top.entry.digest());
-    return top.copies_below && top.copies_below < found && !came_first;
+    const bool came_first = top.probed && !top.probed->find_below(vm_, digest);
+    const std::optional<uint32_t> known = top.last_seen.find_below(vm_, digest);
+    return known && known < found && !came_first;
   };
   if (std::ranges::none_of(places_, knew_fewer)) return {};
   auto may_have_been_booted = [&](const Place& one) {
@@ -128,14 +129,16 @@ void Fence::handle_arrival() {
 }
 
 // A host whose fence fails must still be able to save its guests.
-void Fence::note_stream(std::span<const std::byte> name) {
+void Fence::note_stream(std::span<const std::byte> name, bool is_to_file) {
   ScopedLock lock(mutex_);
   const uint64_t digest = stream_ = digest_of(name);
+  const std::optional<uint32_t> below = is_to_file ? count_copies_below() : std::nullopt;
   std::ignore = at_each_place([&](Place& place) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       if (mark.find_fresh(vm_, digest) != nullptr) return;
       mark.note(
           vm_, {mark.draw_number(static_cast<uint32_t>(digest), place.entry.whole_lock()), digest});
+      if (below && place.file->kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
     });
   });
   unlock_unheld();
@@ -185,6 +188,7 @@ Result<> Fence::follow_stream(std::span<const std::byte> name) {
     }
     return learn(place, mark);
   });
+  if (seen) seen = check_below_as_saved(digest);
   knows_origin_ = seen.has_value();
   return seen;
 }

@@ -88,6 +88,8 @@ class Mark {
   // Whether a VMM has kept this mark for the VM in that move, which began at that time, or later.
   // With no move, any counts. A time of 0 is unknown. False if the VM has left the image since.
   bool was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const;
+  // Whether note_left() still holds.
+  bool was_left(uint32_t vm) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.
   bool is_followed_only_by(uint32_t vm, uint64_t number, uint64_t attempt) const;
   // What is left without the entries that tell of no run or pause.
@@ -137,7 +139,6 @@ class Mark {
 
   size_t index_of(uint32_t vm, Copy copy) const;
   void note_time(uint32_t vm, uint64_t kind, uint64_t unix_ms);
-  bool was_left(uint32_t vm) const;
   bool is_past(const Entry& entry) const;
   Need need_of(const Entry& entry, uint32_t writer) const;
   size_t least_needed(uint32_t writer) const;

@@ -167,7 +167,6 @@ Result<> Fence::learn(Place& place, const Mark& mark) const {
   }
   place.names_copy = place.entry.is_in(mark);
   place.last_seen = mark;
-  place.copies_below = mark.find_below(vm_, place.entry.digest());
   return check_fresh(place);
 }
 

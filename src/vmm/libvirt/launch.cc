@@ -33,9 +33,12 @@ Result<> exec_without_proxy(std::vector<std::string> command, std::string_view w
 
 }  // namespace
 
+vmm::Boot boot_of(const DomainCommand& domain) {
+  return {.socket = qemu::usual_vmm_socket(), .vm = domain.name, .ticket = {domain.ticket}};
+}
+
 Result<> check_has_not_left(const DomainCommand& domain) {
-  const vmm::Boot boot{
-      .socket = qemu::usual_vmm_socket(), .vm = domain.name, .ticket = {domain.ticket}};
+  const vmm::Boot boot = boot_of(domain);
   PF_TRY(vmm::check_not_handed_over(boot.socket, boot.vm));
   return vmm::ask_if_it_has_left(boot);
 }

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "vmm/boot_guard/own_host.h"
 #include "vmm/libvirt/command_line.h"
 #include "vmm/qemu/launch/launch.h"
 
@@ -17,6 +18,7 @@ struct Orders {
   std::vector<std::string> shared_backends;  // The ids of those that libvirt asked to be private.
 };
 
+vmm::Boot boot_of(const DomainCommand& domain);
 // For a domain that is booted or restored. It may wait for another host, for a few seconds.
 Result<> check_has_not_left(const DomainCommand& domain);
 

@@ -71,6 +71,7 @@ class ManagedVm final : private qemu::Manager {
   void await_background();
   Result<> open(Fd monitor);
   Result<> attach(bool incoming);
+  Result<> check_fence_can_tell(const std::function<void()>& find_disks);
   Result<> check_movable();
   Result<> find_hazards();
   Review judge();

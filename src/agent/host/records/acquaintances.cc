@@ -19,8 +19,9 @@ bool stands_for(const PeerChain& shown, const PeerChain& known) {
 Acquaintances::Acquaintances(const fs::path& vmm_socket) : links_(vmm_socket.native() + ".peers") {
   ScopedLock lock(mutex_);
   for (const std::string& name : links_.names().value_or(std::vector<std::string>())) {
-    if (!links_.is_own(name)) continue;
-    std::istringstream text(name + ' ' + links_.get_or_empty(name));
+    const Lookup<std::string> link = links_.get(name);
+    if (!link.is_found() || !links_.is_own(name)) continue;
+    std::istringstream text(name + ' ' + *link);
     uint64_t id = 0;
     int64_t expiry = 0;
     Entry entry;

@@ -20,10 +20,8 @@ constexpr const char* kRestoredIn = ".boot";
 
 Result<std::set<std::string>> vms_in(const fs::path& folder) {
   std::set<std::string> vms;
-  const Result<std::vector<std::string>> names = LinkStore(folder).names();
-  if (!names && names.error().kind == Error::Kind::kNotFound) return vms;
-  for (const std::string& name : PF_TRY(names)) {
-    if (validate_vm_name(name)) vms.insert(name);
+  for (const std::string& name : PF_TRY(LinkStore(folder).names())) {
+    if (validate_vm_name(vmm::departure_record::vm_of(name))) vms.insert(name);
   }
   return vms;
 }
@@ -42,31 +40,40 @@ Departures::Departures(const fs::path& socket, const fs::path& state_dir,
   saving_ = std::jthread(std::bind_front(&Departures::keep_saving, this));
 }
 
-Result<> Departures::change(const std::string& vm, const Step& step) {
+Result<> Departures::change(const std::string& entry, const Step& step) {
   ScopedLock lock(mutex_);
-  const Slot before = PF_TRY(find(vm));
+  const Slot before = PF_TRY(find(entry).known());
   Slot after = before;
   step(after);
-  if (after == before) return {};
-  PF_TRY(after ? links_.put(vm, after->text()) : links_.remove(vm));
-  unsaved_.insert(vm);
+  return after == before ? Result<>() : store(entry, after);
+}
+
+Result<> Departures::store(const std::string& entry, const Slot& record) {
+  PF_TRY(record ? links_.put(entry, record->text()) : links_.remove(entry));
+  unsaved_.insert(entry);
   bell_.ring();
   return {};
 }
 
 Result<> Departures::note(const std::string& vm, Departure departure, bool is_picked_up) {
-  return change(vm, [&](Slot& record) {
+  ScopedLock lock(mutex_);
+  if (const Slot record = PF_TRY(find(vm).known())) {
     // A VM with a manager leaves the record of a namesake without one alone.
-    if (record && record->needs_denial() && record->ticket == Ticket{} &&
-        departure.ticket != Ticket{})
-      return;
-    bool is_its_own = record && record->move == departure.move;
-    const bool outranks_it =
-        record && record->refuses == kIfItRuns && departure.refuses != kIfItRuns;
-    if (is_picked_up && record && !record->move.empty() && !is_its_own && !outranks_it) return;
+    if (record->needs_denial() && record->ticket == Ticket{} && departure.ticket != Ticket{})
+      return {};
+    const bool is_its_own = record->move == departure.move;
+    const bool outranks_it = record->refuses == kIfItRuns && departure.refuses != kIfItRuns;
+    if (is_picked_up && !record->move.empty() && !is_its_own && !outranks_it) return {};
     if (is_its_own && (is_picked_up || record->is_firm())) departure.refuses = record->refuses;
-    record = departure;
-  });
+    if (record->ticket != Ticket{} && record->ticket != departure.ticket)
+      PF_TRY(store(vmm::departure_record::entry_aside(vm, record->ticket), record));
+    if (record == departure) return {};
+  }
+  // The domain's record under another name goes last, so that a reader always finds one.
+  const Lookup<Filed> earlier = find(vm, departure.ticket);
+  PF_TRY(store(vm, departure));
+  if (earlier.is_found() && earlier->entry != vm) std::ignore = store(earlier->entry, std::nullopt);
+  return {};
 }
 
 void Departures::note_no_fence(const std::string& vm, const std::optional<std::string>& move) {
@@ -97,9 +104,12 @@ void Departures::make_firm(const std::string& vm) {
   });
 }
 
-Result<> Departures::note_arrival(const std::string& vm, const std::string& move,
+Result<> Departures::note_arrival(const std::string& vm, Ticket ticket, const std::string& move,
                                   std::string_view from) {
-  return change(vm, [&](Slot& record) {
+  const std::optional<Filed> own = PF_TRY(find(vm, ticket).known());
+  return change(own ? own->entry : vm, [&](Slot& record) {
+    if (!own && record && ticket != Ticket{} && record->ticket != Ticket{})
+      return;  // A namesake's.
     if (record && (record->peer == from || record->address.empty())) record.reset();
     if (record) record->refuses = kIfItRuns;
     if (record && record->move.empty()) record->move = move;
@@ -107,8 +117,10 @@ Result<> Departures::note_arrival(const std::string& vm, const std::string& move
 }
 
 void Departures::note_unseen_return(const std::string& vm, Ticket ticket) {
-  std::ignore = change(vm, [&](Slot& record) {
-    if (record && record->ticket == ticket) record->refuses = kIfItRuns;
+  const Lookup<Filed> own = find(vm, ticket);
+  if (!own.is_found()) return;
+  std::ignore = change(own->entry, [&](Slot& record) {
+    if (record == own->departure) record->refuses = kIfItRuns;
   });
 }
 
@@ -129,13 +141,21 @@ Result<> Departures::forget_unless_changed(const std::string& vm, const Slot& se
               "{} has just been moved or refused here, so it would run twice", vm);
 }
 
+Result<> Departures::forget_those_aside(const std::string& vm) {
+  for (const std::string& entry : PF_TRY(vms_in(links_.folder()))) {
+    if (entry != vm && vmm::departure_record::vm_of(entry) == vm)
+      PF_TRY(change(entry, [](Slot& record) { record.reset(); }));
+  }
+  return {};
+}
+
 // Once that has been done in this boot, a record that only the disk has is one that was removed.
 Result<> Departures::restore() {
   if (is_restored_) return {};
   std::set<std::string> saved = PF_TRY(vms_in(on_disk_));
-  const bool is_first = links_.get_or_empty(kRestoredIn) != boot_;
+  const bool is_first = PF_TRY(links_.get(kRestoredIn).known()) != boot_;
   for (const std::string& vm : is_first ? saved : std::set<std::string>()) {
-    const Slot copy = PF_TRY(vmm::departure_record::read(on_disk_, vm));
+    const Slot copy = PF_TRY(vmm::departure_record::read(on_disk_, vm).known());
     PF_TRY(change(vm, [&](Slot& record) {
       if (!record) record = copy;
     }));
@@ -149,9 +169,10 @@ Result<> Departures::restore() {
 }
 
 Result<> Departures::copy_to_disk(const std::string& vm) {
-  const Slot record = PF_TRY(find(vm));
+  const Slot record = PF_TRY(find(vm).known());
   if (!record) return state_file::remove(on_disk_ / vm);
-  if (vmm::departure_record::read(on_disk_, vm).value_or(std::nullopt) == record) return {};
+  const Lookup<Departure> copy = vmm::departure_record::read(on_disk_, vm);
+  if (copy.is_found() && *copy == *record) return {};
   return state_file::replace(on_disk_ / vm, on_disk_ / kDraft, record->text(), 0644);
 }
 

@@ -18,17 +18,23 @@ namespace pageferry {
 class Departures {
  public:
   using Departure = vmm::Departure;
+  using Filed = vmm::departure_record::Filed;
 
   // The first agent since the host's boot puts back what the disk has.
   Departures(const std::filesystem::path& socket, const std::filesystem::path& state_dir,
              const std::string& boot_id);
 
-  Result<std::optional<Departure>> find(const std::string& vm) const {
-    return vmm::departure_record::read(links_.folder(), vm);
+  // The record under that name, whichever VM it is of.
+  Lookup<Departure> find(const std::string& entry) const {
+    return vmm::departure_record::read(links_.folder(), entry);
+  }
+  // The record of that very VM, under any name.
+  Lookup<Filed> find(const std::string& vm, Ticket ticket) const {
+    return vmm::departure_record::find(links_.folder(), vm, ticket);
   }
 
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
-  // leaves it alone.
+  // leaves it alone. A domain keeps one record, and that of another with its name is set aside.
   Result<> note(const std::string& vm, Departure departure, bool is_picked_up);
   // Without a move, it is a boot without a manager that has found this.
   void note_no_fence(const std::string& vm, const std::optional<std::string>& move);
@@ -43,14 +49,18 @@ class Departures {
   void make_firm(const std::string& vm);
 
   // A VM of that name has come. Unless it is from the host that the record names, it may be
-  // another, so the record stays as a lead.
-  Result<> note_arrival(const std::string& vm, const std::string& move, std::string_view from);
+  // another, so the record stays as a lead. `ticket` is zero if it has none, or that is unknown.
+  Result<> note_arrival(const std::string& vm, Ticket ticket, const std::string& move,
+                        std::string_view from);
   // Its manager has brought the VM back by other means. The record stays as a lead.
   void note_unseen_return(const std::string& vm, Ticket ticket);
   // That move has ended, and the VM cannot have left.
   void forget_move(const std::string& vm, const std::string& move);
   // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.
   Result<> forget_unless_changed(const std::string& vm, const std::optional<Departure>& seen);
+
+  // For an operator's word on that name: forgets the records that have been set aside.
+  Result<> forget_those_aside(const std::string& vm);
 
   // Brings the disk up to date, and returns false if that has to be tried again.
   bool save();
@@ -59,7 +69,9 @@ class Departures {
   using Step = std::function<void(std::optional<Departure>&)>;
 
   // Stores what `step` makes of the record. No other change comes in between.
-  Result<> change(const std::string& vm, const Step& step);
+  Result<> change(const std::string& entry, const Step& step);
+  Result<> store(const std::string& entry, const std::optional<Departure>& record)
+      PF_REQUIRES(mutex_);
   Result<> restore() PF_REQUIRES(disk_mutex_);
   Result<> copy_to_disk(const std::string& vm) PF_REQUIRES(disk_mutex_);
   void keep_saving(const std::stop_token& stop);

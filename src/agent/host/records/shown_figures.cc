@@ -87,7 +87,9 @@ std::set<std::string> ShownFigures::recall(Records& records) {
   ScopedLock lock(mutex_);
   std::set<std::string> restored;
   for (const std::string& id : links_.names().value_or(std::vector<std::string>())) {
-    std::istringstream text(links_.get_or_empty(id));
+    const Lookup<std::string> link = links_.get(id);
+    if (link.is_unknown() && link.doubt().kind != Error::Kind::kInvalid) continue;
+    std::istringstream text(link.is_found() ? *link : "");
     Figures figures;
     text >> figures.millionths >> figures.passes >> figures.berth >> figures.outcome >>
         figures.source_has_ended;

@@ -153,7 +153,9 @@ std::vector<Launcher::Pending> Launcher::pending() const {
   const LinkStore links(folder());
   for (const std::string& name : links.names().value_or(std::vector<std::string>())) {
     if (!name.ends_with(kPending) || !links.is_own(name)) continue;
-    std::istringstream text(links.get_or_empty(name));
+    const Lookup<std::string> link = links.get(name);
+    if (!link.is_found()) continue;
+    std::istringstream text(*link);
     Pending launch;
     Duration::rep until = 0;
     if (!(text >> launch.attempt.value >> until >> launch.vm)) continue;

@@ -69,11 +69,15 @@ Result<> check_not_handed_over(const std::string& vm, std::span<const Notice> no
   return {};
 }
 
-Result<> check_departure(const Boot& boot, std::optional<Departure> left, OtherHosts* hosts) {
-  if (!left || !is_of(boot, left)) return {};
+Result<Admission> check_departure(const Boot& boot, std::optional<Departure> left,
+                                  OtherHosts* hosts) {
+  if (!left || !is_of(boot, left)) return Admission::kCleared;
   if (boot.is_unfenced) left->note_no_fence();
+  const Admission in_silence = left->refuses == Departure::Refuses::kUnlessFenced
+                                   ? Admission::kByFence
+                                   : Admission::kCleared;
   if (hosts == nullptr) {
-    if (!left->needs_denial()) return {};
+    if (!left->needs_denial()) return in_silence;
     return fail(
         kRefused,
         "{} would run twice if {} has it, and no agent is here to ask; start the agent first",
@@ -87,9 +91,9 @@ Result<> check_departure(const Boot& boot, std::optional<Departure> left, OtherH
                 "say `pageferry abandon {0} --not-running-elsewhere` here",
                 boot.vm, text);
   }
-  if (kind == Finding::Kind::kUnknown && left->needs_denial())
-    return refuse_as_departed(boot.vm, text);
-  return {};
+  if (kind == Finding::Kind::kNowhere) return Admission::kCleared;
+  if (left->needs_denial()) return refuse_as_departed(boot.vm, text);
+  return in_silence;
 }
 
 bool is_of(const Boot& boot, const std::optional<Departure>& left) {

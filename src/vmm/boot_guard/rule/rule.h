@@ -43,8 +43,14 @@ Result<> check_notices(const Boot& boot, std::span<const Notice> notices);
 // In its place for a VM with a manager, which has to be able to start it at any other time.
 Result<> check_not_handed_over(const std::string& vm, std::span<const Notice> notices);
 
-// `left` is the host's record for the VM's name. `hosts` is null where no agent can ask them.
-Result<> check_departure(const Boot& boot, std::optional<vmm::Departure> left, OtherHosts* hosts);
+// What the admission of a boot rests on.
+enum class Admission : bool {
+  kCleared,  // The record has served its purpose.
+  kByFence,  // No host has ruled a second copy out, so the fence has to.
+};
+// `left` is the host's record for the VM. `hosts` is null where no agent can ask them.
+Result<Admission> check_departure(const Boot& boot, std::optional<vmm::Departure> left,
+                                  OtherHosts* hosts);
 
 // Whether the record is of this VM, and not of another with the same name.
 bool is_of(const Boot& boot, const std::optional<vmm::Departure>& left);

@@ -11,7 +11,7 @@ using testing::HasSubstr;
 using vmm::Departure;
 using enum Departure::Refuses;
 
-std::string refusal(const Result<>& result) { return result ? "" : result.error().message; }
+std::string refusal(const auto& result) { return result ? "" : result.error().message; }
 
 Departure left_for(const std::string& host, Departure::Refuses refuses = kUnlessDenied) {
   return {.move = "to " + host, .peer = host, .address = host, .refuses = refuses};

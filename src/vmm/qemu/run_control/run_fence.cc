@@ -14,6 +14,7 @@
 #include "vmm/qemu/disks/open_hook.h"
 #include "vmm/qemu/hooks/monitor.h"
 #include "vmm/qemu/hooks/safety.h"
+#include "vmm/qemu/inspect/outside_disks.h"
 #include "vmm/qemu/rbd/hook.h"
 #include "vmm/qemu/rbd/paths.h"
 
@@ -131,7 +132,11 @@ void RunFence::handle_machine_built() {
   };
   if (link_.check()) on_shutdown_(&shutdown_);
   if (!is_of_a_boot_) return;
-  if (Result<> noted = catching([this] { return note_tables(); }); !noted) {
+  auto admit = [this]() -> Result<> {
+    if (admit_boot_) PF_TRY(admit_boot_([this] { use_disks(list_disks()); }));
+    return note_tables();
+  };
+  if (Result<> noted = catching(admit); !noted) {
     say(noted.error().message);
     ::_exit(kExitRefused);  // There is no VM yet, and to close the disks would be to write them.
   }
@@ -265,7 +270,7 @@ Result<> RunFence::admit_stream(bool is_at_end) {
   const bool is_save = link_.check() && !pauses_before_switchover_();
   const int64_t name = (is_at_end || is_save) && link_.check() && !runs_() ? clock_() : 0;
   if (name == 0) return {};
-  note_stream(std::as_bytes(std::span(&name, 1)));
+  note_stream(std::as_bytes(std::span(&name, 1)), is_save);
   if (is_save) PF_TRY(check_stream_is_named());
   return check_restore_can_be_marked();
 }
@@ -369,6 +374,7 @@ Result<RunFence::Files> RunFence::list_disks(Look look) {
       files.backing.insert(files.backing.end(), disk.files.begin() + 1, disk.files.end());
       files.have_tables |= disk.has_tables;
     }
+    std::ranges::move(PF_TRY(outside_disks()), std::back_inserter(files.written));
     const bool is_known = look == Look::kForAStart && files.written == last_listed_.written;
     files.are_fragile =
         files.have_tables && (is_known ? last_listed_.are_fragile : PF_TRY(has_fragile_image()));

@@ -27,6 +27,10 @@ class RunFence final : public fence::Fence {
   // QEMU exits before it opens an image whose mark refuses it. If it has read tables by then, any
   // later run elsewhere makes this boot stale.
   Result<> take_for_opening_disks();
+  // Such a QEMU exits if `admit` fails, which is called with the big lock once the machine is
+  // built. Its argument stands in for find_disks() there.
+  using AdmitBoot = std::function<Result<>(const std::function<void()>& find_disks)>;
+  void ask_once_disks_are_open(AdmitBoot admit) { admit_boot_ = std::move(admit); }
   bool is_of_a_boot() const { return is_of_a_boot_; }
 
   // Call it before main(). From then on find_disks() tells whether all marks are on local storage.
@@ -98,6 +102,7 @@ class RunFence final : public fence::Fence {
   Notifier machine_built_{.context = this};
   Notifier shutdown_{.context = this};
   StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
+  AdmitBoot admit_boot_;
   Teller* teller_ = nullptr;
   Synchronized<std::string> told_local_disk_;
   bool is_of_a_boot_ = false;

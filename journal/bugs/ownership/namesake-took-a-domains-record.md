@@ -1,0 +1,15 @@
+# A namesake's departure took the place of a domain's record
+
+**Fixed.** Cost: a domain's start reads all records of its host unless it finds its own under its name. A record stays for each UUID that has left, where one stayed for each name.
+
+Known from a review. A domain left, another with its name and another UUID left too, and the first then started on that host unasked.
+
+**Cause.** There was one record for each name.
+
+**Fix.** The older record is set aside as `NAME@TICKET`, and a domain finds its record by its UUID, in any entry. `abandon NAME --not-running-elsewhere` removes those too. Earlier releases pass such entries over.
+
+**Not chosen:** to file every domain's record under its UUID. The emulator and the agent of fa98b1fa look under the name, so each record would have needed two homes.
+
+VMs without a manager have nothing but their name, and keep [that limit](host-has-no-lead.md).
+
+**Test.** `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).

@@ -1,0 +1,163 @@
+"""A host does not start a domain that has left it and may run elsewhere, however the domain went,
+whatever it is called now, and whatever cannot be read."""
+
+import os
+import shutil
+
+import pytest
+import support.libvirt.libvirt_11
+from libvirt import Cloud, VirshError
+from rig import wait_until
+from support.libvirt.bare_domain import (
+    PRIVATE,
+    BareDomain,
+    create_image,
+    file_disk,
+    network_disk,
+    record_of,
+)
+from support.libvirt.kinds import VHOST_USER, serve_a_disk
+
+pytestmark = pytest.mark.heavy
+cloud = support.libvirt.libvirt_11.cloud
+
+RUNS_THERE = "has moved to beta and runs there"
+IS_SILENT = "was sent to beta, which has not ruled that out"
+MARK = "user.pageferry.fence"
+
+
+def unfenced(cloud, **options):
+    alpha, beta = cloud.hosts("alpha", "beta")
+    return BareDomain(cloud, network_disk(cloud), **options).start(alpha), alpha, beta
+
+
+def test_a_host_owns_up_to_a_domain_that_is_not_attached_or_has_another_name(rig):
+    domain, alpha, beta = unfenced(Cloud(rig))
+    domain.move(alpha, beta).by_pageferry()
+    for name, backing in ("db1", PRIVATE), ("db2", domain.fields["backing"]), ("db 3", PRIVATE):
+        beta.virsh("destroy", domain.fields["uuid"])
+        domain.start(beta, name=name, backing=backing)
+        domain.assert_is_refused(alpha, RUNS_THERE)
+    beta.virsh("destroy", domain.fields["uuid"])
+    domain.start(alpha)
+
+
+def test_the_record_of_a_departure_follows_the_uuid(rig):
+    domain, alpha, beta = unfenced(cloud := Cloud(rig))
+    domain.move(alpha, beta).by_pageferry()
+    for name in "db2", "db 3":
+        domain.assert_is_refused(alpha, RUNS_THERE, name=name)
+
+    first = record_of(alpha, "db1")
+    beta.virsh("destroy", "db1")
+    domain.start(beta, name="db2")
+    namesake = BareDomain(cloud, disk="").start(alpha)
+    namesake.move(alpha, beta).by_pageferry()
+    assert record_of(alpha, "db1") != first
+    alpha.agent.stop()
+    shutil.rmtree(alpha.folder / "vmm.sock.left")  # As a reboot does.
+    alpha.agent.start()
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    namesake.assert_is_refused(alpha, RUNS_THERE)
+
+    beta.agent.kill()
+    beta.virsh("destroy", "db2")
+    assert alpha.agent.cli("abandon", "db1", "--not-running-elsewhere").returncode == 0
+    domain.start(alpha)
+
+
+def test_a_record_that_qemu_cannot_read_is_left_to_the_agent(rig):
+    domain, alpha, beta = unfenced(cloud := Cloud(rig))
+    domain.move(alpha, beta).by_pageferry()
+    (alpha.folder / "vmm.sock.left").chmod(0o700)
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    BareDomain(cloud, disk="", name="db2").start(alpha)
+    alpha.agent.kill()
+    domain.assert_is_refused(alpha, "vmm.sock.left/db1: Permission denied")
+
+
+def test_a_sparse_saved_file_is_a_restore(cloud):
+    domain, alpha, beta = unfenced(cloud)
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved", "--image-format", "sparse")
+    alpha.virsh("restore", saved)
+    domain.move(alpha, beta).by_pageferry()
+    with pytest.raises(VirshError, match=RUNS_THERE):
+        alpha.virsh("restore", saved)
+
+
+def test_a_vhost_user_disk_is_a_disk_without_a_fence(rig):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    serve_a_disk(cloud, alpha), serve_a_disk(cloud, beta)
+    (domain := BareDomain(cloud, VHOST_USER).start(alpha)).move(alpha, beta).by_pageferry()
+    assert "a disk by vhost-user-blk" in beta.agent.vms()["db1"].fence.why_none
+    beta.agent.kill()
+    domain.assert_is_refused(alpha, IS_SILENT)
+
+
+@pytest.mark.parametrize("flag", ["--compressed", "--tls"])
+def test_a_departure_by_qemus_own_migration_counts(rig, flag):
+    domain, alpha, beta = unfenced(Cloud(rig), backing=PRIVATE)
+    alpha.set_up_migration_tls(), beta.set_up_migration_tls()
+    assert domain.move(alpha, beta, flag).why_native()
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    beta.agent.kill()
+    domain.assert_is_refused(alpha, IS_SILENT)
+
+    # Its return counts too, so a silent host that it has been on does not hold a restart up.
+    beta.agent.start()
+    domain.move(beta, alpha, flag)
+    wait_until(lambda: "\nlead " in record_of(alpha, "db1"), "the return to be noted")
+    beta.agent.kill()
+    alpha.virsh("destroy", "db1")
+    domain.start(alpha)
+
+
+@pytest.mark.parametrize("why", ["a fence", "no disk", "no agent there"])
+def test_a_failover_after_qemus_own_migration_needs_no_word_with(rig, why):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    disks = {"a fence": file_disk(create_image(cloud.storage / "disk")), "no disk": ""}
+    disk = disks[why] if why in disks else network_disk(cloud)
+    domain = BareDomain(cloud, disk, PRIVATE).start(alpha)
+    if why == "no agent there":
+        beta.agent.kill()
+    assert domain.move(alpha, beta).why_native()
+    beta.agent.kill()
+    beta.virsh("destroy", "db1")
+    domain.start(alpha)
+
+
+def test_a_fence_that_the_hosts_do_not_share_admits_no_boot_in_silence(rig):
+    """Each host has its own copy of the image. One that is made anew is no second copy's."""
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    image, copy = create_image(cloud.storage / "disk"), cloud.storage / "copy"
+    domain = BareDomain(cloud, file_disk(image)).start(alpha)
+    shutil.copyfile(image, copy)
+    copy.chmod(0o666)
+    beta.replace_file(image, copy)
+    domain.move(alpha, beta, "--copy-storage-all").by_pageferry()
+    assert os.getxattr(image, MARK) != os.getxattr(copy, MARK)
+    beta.agent.kill()
+    domain.assert_is_refused(alpha, IS_SILENT)
+
+    beta.virsh("destroy", "db1")
+    domain.start(alpha, disk=file_disk(create_image(cloud.storage / "rebuilt")))
+
+
+@pytest.mark.parametrize("base", ["is booted", "is left alone"])
+def test_a_saved_domain_is_stale_only_after_a_boot_on_its_base(rig, base):
+    alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    cloud.storage.chmod(0o777)
+    domain = BareDomain(cloud, file_disk(create_image(cloud.storage / "base", "qcow2"), "qcow2"))
+    alpha.virsh("define", domain.xml())
+    alpha.virsh("start", "db1")
+    top = f"vda,snapshot=external,file={cloud.storage}/top"
+    alpha.virsh("snapshot-create-as", "db1", "--disk-only", "--no-metadata", "--diskspec", top)
+    alpha.virsh("managedsave", "db1")
+    if base == "is booted":
+        domain.start(beta)
+        beta.virsh("destroy", "db1")
+        with pytest.raises(VirshError, match="this copy is stale"):
+            alpha.virsh("start", "db1")
+    else:
+        alpha.virsh("start", "db1")
+        assert alpha.virsh("domstate", "db1") == "running"
