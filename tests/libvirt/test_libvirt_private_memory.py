@@ -86,8 +86,11 @@ def life_of(domain, here, there):
     note("a restore", here)
     moving(domain, here, there, "--compressed").succeed()
     note("QEMU's own migration", there)
-    moving(domain, there, here).succeed()
-    note("a plain migration", here)
+    moving(domain, there, here, "--compressed", "--postcopy").succeed()
+    note("one that had no need of its postcopy", here)
+    moving(domain, here, there).succeed()
+    note("a plain migration", there)
+    here, there = there, here
 
     plug(domain, here, kinds.DIMM.replace(">8<", ">9<"))
     seen["takes an odd DIMM"] = "model='dimm'" in here.virsh("dumpxml", name)
@@ -103,7 +106,7 @@ def life_of(domain, here, there):
 
 
 def test_a_domain_lives_the_same_life_with_and_without_pageferry(rig):
-    cloud = Cloud(rig)
+    cloud = Cloud(rig, qemu_user="root")
     alpha, beta = hosts = cloud.hosts("alpha", "beta")
     for host in hosts:
         host.cleartext_for_unsupported.unlink()

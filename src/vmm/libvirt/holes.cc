@@ -20,7 +20,13 @@ enum class Postcopy : uint8_t { kNone, kAdvise, kDiscard, kListening, kRunning, 
 
 Postcopy state_of_postcopy() {
   static auto* const get = qemu::exported<int()>("postcopy_state_get");
-  return get != nullptr ? static_cast<Postcopy>(get()) : Postcopy::kRunning;
+  static auto* const is_run_state = qemu::exported<bool(int)>("runstate_check");
+  constexpr int kInmigrate = 1;
+  if (get == nullptr || is_run_state == nullptr) return Postcopy::kRunning;
+  // QEMU stays at kAdvise for good if the migration ends without postcopy.
+  const bool is_loading = is_run_state(kInmigrate);
+  const auto state = static_cast<Postcopy>(get());
+  return state == Postcopy::kAdvise && !is_loading ? Postcopy::kEnd : state;
 }
 
 Result<> punch(int file, off_t start, off_t end) {
