@@ -1,6 +1,7 @@
 #include "agent/descriptor_store.h"
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 #include <systemd/sd-daemon.h>
 #include <xxhash.h>
 
@@ -32,6 +33,9 @@ DescriptorStore::DescriptorStore(const std::set<std::string>& names) {
     if (auto name = std::ranges::find(names, key, key_for); name != names.end()) {
       inherited_[*name] = std::move(fd);
     } else {
+      // systemd closes its copy in the background, even after the barrier. A socket that no longer
+      // listens does not keep another from its port meanwhile.
+      ::shutdown(SD_LISTEN_FDS_START + i, SHUT_RDWR);
       forget(key);
       has_forgotten = true;
     }
