@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks each model exhaustively, and then that each bug planted in it is found.
-# usage: check.sh [handover|fence|boots]...
+# usage: check.sh [handover|fence|rbd|boots]...
 set -euo pipefail
 
 HERE=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
@@ -9,8 +9,8 @@ readonly HERE SCRATCH
 trap 'rm -rf "$SCRATCH"' EXIT
 
 declare -rA SOUND=([handover]="SOUND MANAGED MANAGED_AGAIN FENCED" [fence]="SOUND FAILING"
-  [boots]=SOUND)
-(($#)) || set -- handover fence boots
+  [rbd]=SOUND [boots]=SOUND)
+(($#)) || set -- handover fence rbd boots
 
 bugs_in() { grep -ow 'BUG_[A-Z_]\+' "$HERE/$1.pml" | sort -u; }
 
