@@ -1,5 +1,9 @@
 #include "vmm/qemu/inspect/inventory.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "vmm/qemu/inspect/inspection.h"
 
 namespace pageferry::qemu {
@@ -17,9 +21,8 @@ std::string entry(const Inventory& inventory, const std::string& thing) {
 
 // QEMU names an image by all its options once a job has changed what lies below it. On a long
 // chain that name is cut off, so the result serves only for comparing, and is never opened.
-std::string name_of(const Json& image) {
+std::string file_in(const std::string& name) {
   constexpr std::string_view kOptions = "json:";
-  std::string name = image.value("filename", "");
   if (!name.starts_with(kOptions)) return name;
   Json node = Json::parse(name.substr(kOptions.size()), nullptr, false);
   while (node.contains("file")) node = Json(node["file"]);
@@ -27,10 +30,8 @@ std::string name_of(const Json& image) {
 }
 
 // The top image first.
-std::string files_of(const Json& image) {
-  std::string file = name_of(image);
-  if (!image.contains("backing-image")) return file;
-  return fmt::format("{}{}{}", file, kOver, files_of(image["backing-image"]));
+std::string files_of(const GuestDrive& drive) {
+  return fmt::to_string(fmt::join(drive.images | std::views::transform(file_in), kOver));
 }
 
 // QEMU's stream names a device by this, so it would load two disks that have changed places. Empty
@@ -46,20 +47,17 @@ std::string address_of(const Exports& qemu, const std::string& device) {
 
 }  // namespace
 
-Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
+Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor,
+                                 const std::vector<GuestDrive>& drives) {
   Inventory inventory;
   int disks = 0;
-  for (const Json& disk : PF_TRY(monitor.execute("query-block"))) {
-    if (!disk.contains("qdev")) continue;
-    std::string name = disk.value("device", "");
-    if (name.empty()) name = disk.value("qdev", "");
-    inventory[fmt::format("{}{}", kAddress, name)] = address_of(qemu, disk.value("qdev", ""));
-    if (!disk.contains("inserted")) continue;
-    const Json& image = disk["inserted"].at("image");
-    inventory[fmt::format("{}{}", kDisk, name)] = files_of(image);
+  for (const GuestDrive& drive : drives) {
+    const std::string& name = drive.name.empty() ? drive.device : drive.name;
+    inventory[fmt::format("{}{}", kAddress, name)] = address_of(qemu, drive.device);
+    if (drive.images.empty()) continue;
+    inventory[fmt::format("{}{}", kDisk, name)] = files_of(drive);
     // A SCSI disk goes by the size that its image had when QEMU opened it.
-    inventory[fmt::format("{}{}", kSize, name)] =
-        std::to_string(image.value("virtual-size", uint64_t{0}));
+    inventory[fmt::format("{}{}", kSize, name)] = std::to_string(drive.bytes);
     ++disks;
   }
   inventory["the total of disks with a medium"] = std::to_string(disks);
@@ -74,6 +72,22 @@ Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
   }
   inventory["the total of devices"] = std::to_string(total);
   return inventory;
+}
+
+Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
+  std::vector<GuestDrive> drives;
+  for (const Json& disk : PF_TRY(monitor.execute("query-block"))) {
+    if (!disk.contains("qdev")) continue;
+    GuestDrive& drive = drives.emplace_back(disk.value("device", ""), disk.value("qdev", ""));
+    if (!disk.contains("inserted")) continue;
+    const Json* image = &disk["inserted"].at("image");
+    drive.bytes = image->value("virtual-size", uint64_t{0});
+    for (;; image = &image->at("backing-image")) {
+      drive.images.push_back(image->value("filename", ""));
+      if (!image->contains("backing-image")) break;
+    }
+  }
+  return take_inventory(qemu, monitor, drives);
 }
 
 Inventory changes(const Inventory& before, const Inventory& now) {
