@@ -123,9 +123,14 @@ class Ceph:
     def create_image(self, name: str, *options: str, size: str = "4M") -> None:
         self.run("rbd", "create", "--size", size, *options, f"{POOL}/{name}")
 
-    def drive(self, image: str, *options: str) -> list[str]:
+    def add_user(self, name: str, mon: str, osd: str) -> None:
+        entry = self.run("ceph", "auth", "get-or-create", f"client.{name}", "mon", mon, "osd", osd)
+        with open(self.folder / "keyring", "a") as keyring:
+            keyring.write(entry + "\n")
+
+    def drive(self, image: str, *options: str, pool: str = POOL, user: str = USER) -> list[str]:
         """QEMU's options for a raw virtio disk on that image. `options` are those of -drive."""
-        file = f"rbd:{POOL}/{image}:id={USER}:conf={self.conf}"
+        file = f"rbd:{pool}/{image}:id={user}:conf={self.conf}"
         return ["-drive", ",".join([f"file={file}", "format=raw", "if=virtio", *options])]
 
     def disk_xml(self, image: str) -> str:
@@ -138,3 +143,13 @@ class Ceph:
         """The name of the image's header object."""
         about = json.loads(self.run("rbd", "info", "--format=json", f"{POOL}/{image}"))
         return f"rbd_header.{about['id']}"
+
+    def watchers(self, image: str) -> list[str]:
+        """The addresses of the clients that have the image open."""
+        status = json.loads(self.run("rbd", "status", "--format=json", f"{POOL}/{image}"))
+        return [watcher["address"] for watcher in status["watchers"]]
+
+    def blocklist(self) -> dict[str, int]:
+        """The year in which each entry ends, by the client's address."""
+        lines = self.run("ceph", "osd", "blocklist", "ls").splitlines()
+        return {address: int(end[:4]) for address, end in map(str.split, lines)}

@@ -133,7 +133,6 @@ def test_a_move_that_begins_while_ceph_hangs_leaves_the_guest_running(rig, a, b,
 
 @BOTH_WAYS
 def test_a_vm_moves_to_the_last_release_and_back(rig, ceph, programs, ages):
-    """That release keeps no mark in RBD."""
     hosts = []
     for name, age in zip("ab", ages):
         with taken_from(rig, programs[age]):

@@ -10,14 +10,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Attempt, id, destination, is_qem
                                                 error, started_unix_ms, ended_unix_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Verdict, way, why, verifies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, vm, stopped_unix_ms, blocker, refusal,
-                                                local_disk, attempts, verdict)
+                                                local_disk, why_no_fence, attempts, verdict)
 
 std::string encode(const Facts& facts) {
   return nlohmann::json(facts).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 Result<Facts> decode_facts(std::string_view packet) {
-  // Each key, value and bracket costs an allocation. Today's facts have at most 168.
+  // Each key, value and bracket costs an allocation. Today's facts have at most 170.
   constexpr size_t kMostTokens = 512;
   auto count = [tokens = size_t{0}](auto&&...) mutable {
     // The parser has no other way to be stopped.
@@ -37,6 +37,7 @@ Result<Facts> decode_facts(std::string_view packet) {
   cut(facts.blocker, Facts::kMostTextBytes);
   cut(facts.refusal, Facts::kMostTextBytes);
   cut(facts.local_disk, Facts::kMostTextBytes);
+  cut(facts.why_no_fence, Facts::kMostTextBytes);
   cut(facts.verdict.why, Facts::kMostTextBytes);
   for (Attempt& attempt : facts.attempts) {
     cut(attempt.destination, Facts::kMostAddressBytes);

@@ -68,6 +68,7 @@ struct Facts {
   std::string refusal;          // Why a move of it would be refused without TLS.
   std::string
       local_disk;  // One of its writable images, if all are on this host's own file systems.
+  std::string why_no_fence;  // Of a VM on RBD, whose fence can fail long after the agent has asked.
   std::vector<Attempt> attempts;  // The latest, oldest first.
   Verdict verdict;
 

@@ -196,7 +196,17 @@ Result<> BoundedStore::flush() {
 
 bool BoundedStore::is_reserved(uint32_t vm) {
   auto question = [=](MarkStore& store) -> Result<bool> { return store.is_reserved(vm); };
-  return is_open_ && ask(question).value_or(true);
+  return (is_open_ || !is_file()) && ask(question).value_or(true);
+}
+
+bool BoundedStore::has_lapsed_writer() const {
+  auto question = [](MarkStore& store) -> Result<bool> { return store.has_lapsed_writer(); };
+  return !is_file() && ask(question).value_or(true);
+}
+
+bool BoundedStore::is_reserved_as_base() {
+  auto question = [](MarkStore& store) -> Result<bool> { return store.is_reserved_as_base(); };
+  return !is_file() && ask(question).value_or(true);
 }
 
 Result<> BoundedStore::check_is_sound() const {

@@ -52,6 +52,8 @@ class BoundedStore final : public MarkStore {
   Result<> flush() override;
   bool is_reserved(uint32_t vm) override;
   Result<> check_is_sound() const override;
+  bool has_lapsed_writer() const override;
+  bool is_reserved_as_base() override;
   int64_t file_system() const override;
 
  private:

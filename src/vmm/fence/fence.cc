@@ -128,6 +128,7 @@ void Fence::stop_awaiting_start() {
 }
 
 void Fence::end_wait_for_start() {
+  has_kept_locks_ = false;
   if (!std::exchange(awaits_start_, false)) return;
   state_ = State::kStopped;
   unlock_unheld();
@@ -137,7 +138,21 @@ void Fence::end_wait_for_start() {
 void Fence::handle_stop() {
   ScopedLock lock(mutex_);
   state_ = std::exchange(is_pausing_, false) ? State::kTaken : State::kStopped;
+  has_kept_locks_ = false;
   unlock_unheld();
+}
+
+void Fence::handle_guest_end() {
+  {
+    ScopedLock lock(mutex_);
+    auto is_stale = [](const Place& place) { return place.stale_on.has_value(); };
+    if (state_ == State::kRunning && !is_pausing_ && std::ranges::none_of(places_, is_stale)) {
+      state_ = State::kTaken;
+      awaits_start_ = has_kept_locks_ = true;
+      return;
+    }
+  }
+  handle_stop();
 }
 
 Result<> Fence::look_at_all() {
@@ -164,6 +179,12 @@ Result<> Fence::take_all() {
 
 Result<> Fence::note_run() {
   if (state_ != State::kTaken) return {};
+  // To every other VMM, the guest has never stopped.
+  if (std::exchange(has_kept_locks_, false)) {
+    state_ = State::kRunning;
+    awaits_start_ = false;
+    return {};
+  }
   // Once all marks are written, a file system can make them last by one commit.
   PF_TRY(at_each_place([this](Place& place) { return note_run_at(place, Flush::kLater); }));
   auto flush = [](Place& place) {

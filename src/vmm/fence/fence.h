@@ -42,7 +42,7 @@ namespace pageferry::fence {
 // | taken   | taken   | handle_start_ahead(), which marks the run and then ignores let_go()    |
 // | taken   | stopped | let_go(), handle_arrival(), stop_awaiting_start(); reclaim_images() if |
 // |         |         | the copy is stale; take() or handle_start() after give_up()            |
-// | running | taken   | handle_stop() after begin_pause()                                      |
+// | running | taken   | handle_stop() after begin_pause(), and handle_guest_end()              |
 // | any     | stopped | handle_saved(), and any other handle_stop()                            |
 // | any     | running | handle_boot()                                                          |
 //
@@ -79,6 +79,9 @@ class Fence {
   Result<> take_to_boot();
   // The same before it opens that image, or any if this is empty.
   Result<> take_to_open(const std::string& image = "");
+  // For such a boot, once set_disks() has said which of those images it writes. It fails if one is
+  // the base of another copy.
+  Result<> check_opened_disks();
   // take() for a restore from a file, before the load. The file outlasts this VMM, and no lock can
   // stand in for the mark that makes it stale. So until this copy has run, the steps that would run
   // it or hand it on fail while no such mark takes a write. The second method tells only that.
@@ -158,6 +161,9 @@ class Fence {
   void handle_boot();
   // After begin_pause(), the VM stays taken until it is saved.
   void handle_stop();
+  // The same for a guest that has powered off or crashed, which a manager may reset and start again
+  // at once. Until stop_awaiting_start() the VM keeps its locks, and start() needs no storage.
+  void handle_guest_end();
   // For images that this VMM or an earlier one of the VM was seen to lock whole. Our lock is in the
   // way of that one. The first lets go of ours until the second, which has to follow even if it
   // fails. Once the run is noted, an entry in the mark keeps boots off meanwhile.
@@ -175,6 +181,8 @@ class Fence {
   bool suspects_later_run();
   // Whether it keeps a file of that kind open and locked.
   bool holds_lock_on(MarkStore::Kind kind);
+  // Whether a stop would let go of any lock.
+  bool holds_any_lock();
 
  private:
   struct Place {
@@ -219,6 +227,7 @@ class Fence {
   Result<> update(Place& place, Purpose purpose, const std::function<void(Mark&)>& change) const;
   bool may_go_without_room(const Place& place, Purpose purpose) const;
   Result<> look_below(Place& place) const;
+  Result<> learn_below(Place& place, const Mark& mark) const;
   Result<> take_at(Place& place) const;
   Result<> note_pause_at(Place& place) const;
   enum class Flush : bool { kAtOnce, kLater };
@@ -232,6 +241,8 @@ class Fence {
   Result<> check_fresh(const Place& place) const;
   Result<> check_no_other_lock(const Place& place, const Mark& mark) const;
   Result<> check_none_reserved() const PF_REQUIRES(mutex_);
+  Result<> check_writes_no_base() const PF_REQUIRES(mutex_);
+  Result<> refuse_as_reserved() const;
   // The error is kPending if the lock is all that stands in the way of a copy that is fresh.
   Result<> refuse_as_locked(const Place& place) const;
 
@@ -240,6 +251,7 @@ class Fence {
   void use_common_lock(bool is_needed) PF_REQUIRES(mutex_);
   bool is_common_lock(const Place& place) const;
   std::vector<std::shared_ptr<MarkStore>> stores_to_renew();
+  void await_remote_images();
   bool knows_image(const std::string& path) const PF_REQUIRES(mutex_);
   Result<> take_image(const std::string& image);
   bool has_met_new_holder();
@@ -282,6 +294,7 @@ class Fence {
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;
   bool is_pausing_ PF_GUARDED_BY(mutex_) = false;  // The next stop is that of a move.
   bool awaits_start_ PF_GUARDED_BY(mutex_) = false;
+  bool has_kept_locks_ PF_GUARDED_BY(mutex_) = false;  // Since the guest last ran.
   bool is_source_ PF_GUARDED_BY(mutex_) = false;
 };
 

@@ -38,6 +38,8 @@ bool Fence::has_met_new_holder() {
   for (const Place& place : places_) {
     // A source whose VM has run elsewhere ends its reservation at its next renewal.
     if (place.file->is_open() && place.file->is_reserved(vm_)) met_holders_.insert(0);
+    // A holder whose watch Ceph has dropped watches again at its next renewal.
+    if (place.file->is_open() && place.file->has_lapsed_writer()) met_holders_.insert(1);
     if (const Mark::Entry* pause = place.last_seen.find_pause(vm_))
       met_holders_.insert(pause->copy.digest ^ static_cast<uint32_t>(pause->copy.number));
     // QEMU's own locks on an image are never taken again.
@@ -49,10 +51,21 @@ bool Fence::has_met_new_holder() {
   return met_holders_.size() > known;
 }
 
+// A lock on RBD outlasts a VMM that is killed by a whole lease, for which the paused copy would
+// stand still. So a boot takes none while the VM is reserved.
 Result<> Fence::take_image(const std::string& image) {
   ScopedLock lock(mutex_);
   if (knows_image(image)) return {};
   Place& place = add_image(Kind::kImage, image);
+  auto is_reserved = [this, file = place.file] {
+    return !file->is_file() && file->probe() && file->is_reserved(vm_);
+  };
+  if (is_reserved()) {
+    state_ = State::kStopped;
+    unlock_unheld();
+    std::this_thread::sleep_for(kPatienceForHolder);
+    if (is_reserved()) return refuse_as_reserved();
+  }
   return judge(place, take_at(place));
 }
 
@@ -60,6 +73,11 @@ Result<> Fence::take_to_open(const std::string& image) {
   is_booting_ = true;
   if (!image.empty()) PF_TRY(take_image(image));
   return take_to_boot();
+}
+
+Result<> Fence::check_opened_disks() {
+  ScopedLock lock(mutex_);
+  return check_writes_no_base();
 }
 
 Result<> Fence::take_to_restore() {

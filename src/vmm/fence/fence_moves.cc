@@ -17,6 +17,7 @@ using Kind = MarkStore::Kind;
 // The copy needs its entry before the VM stops, or a boot could come between the two unseen.
 // It is written even if it is there, so that storage whose writes hang finds the VM running.
 Result<> Fence::begin_pause() {
+  await_remote_images();
   ScopedLock lock(mutex_);
   end_wait_for_start();
   is_source_ = true;

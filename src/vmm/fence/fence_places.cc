@@ -163,6 +163,12 @@ bool Fence::holds_lock_on(Kind kind) {
   });
 }
 
+bool Fence::holds_any_lock() {
+  ScopedLock lock(mutex_);
+  return !is_pausing_ &&
+         std::ranges::any_of(places_, [](const Place& place) { return place.file->is_open(); });
+}
+
 // A destination is asked to resume until it does, but a source only a few times. So that waits.
 Result<> Fence::at_each_place(const std::function<Result<>(Place&)>& step, Access access) {
   auto pass = [&, is_source = is_source_](Place& place) {
@@ -200,7 +206,15 @@ void Fence::unlock_unheld() {
   const bool is_fragile = state_ != State::kRunning && has_copy_ && has_fragile_disks_;
   const bool leaves = awaits_hand_over();
   std::vector<std::function<void()>> slow, rest;
+  const bool keeps_bases = has_copy_ && std::ranges::none_of(places_, [](const Place& place) {
+                             return place.stale_on.has_value();
+                           });
   for (Place& place : places_ | std::views::reverse) {
+    // QEMU's own lock keeps a boot off a base only if that is a file.
+    if (place.file->kind() == Kind::kBackingImage && !place.file->is_file()) {
+      keeps_bases ? place.file->reserve(vm_) : place.file->end_reservation();
+      continue;
+    }
     const bool needs_none = !(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||
                             (!is_fragile && place.entry.whole_lock().is_used);
     const bool reserves = !needs_none && (state_ == State::kStopped || leaves);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/side_by_side.h"
 #include "vmm/fence/fence.h"
 
 namespace pageferry::fence {
@@ -42,11 +43,17 @@ std::vector<std::shared_ptr<MarkStore>> Fence::stores_to_renew() {
   ScopedLock lock(mutex_);
   std::vector<std::shared_ptr<MarkStore>> stores;
   for (const Place& place : places_) {
-    if (place.file->kind() == Kind::kOwnFile ||
-        (state_ == State::kRunning && !place.file->is_file()))
+    if (place.file->kind() == Kind::kOwnFile || !place.file->is_file())
       stores.push_back(place.file);
   }
   return stores;
+}
+
+// If Ceph hangs, the wait is spent here, and the step that then needs the mutex fails at once.
+void Fence::await_remote_images() {
+  std::vector<std::shared_ptr<MarkStore>> stores = stores_to_renew();
+  std::erase_if(stores, [](auto& store) { return store->is_file(); });
+  run_side_by_side(stores.size(), [&](size_t index) { std::ignore = stores[index]->probe(); });
 }
 
 Result<> Fence::renew() {
@@ -62,7 +69,10 @@ Result<> Fence::renew() {
   const bool is_open_below = std::ranges::any_of(places_, &Place::is_left_unguarded);
   for (Place& place : places_) {
     const bool is_suspected = std::exchange(place.is_suspected, false);
-    if (is_open_below && place.file->kind() == Kind::kBackingImage) {
+    if (place.file->kind() == Kind::kBackingImage && !place.file->is_file()) {
+      // No lock of QEMU's guards it. It has just been read.
+      if (const Result<Mark> mark = place.file->read()) std::ignore = learn_below(place, *mark);
+    } else if (is_open_below && place.file->kind() == Kind::kBackingImage) {
       std::ignore = look_below(place);
     } else if (is_suspected && place.file->kind() == Kind::kImage) {
       // Under that lock nothing else has run, and the mark has come with a backup.

@@ -69,9 +69,17 @@ class MarkStore {
   virtual Result<> write(const Mark& mark) = 0;
   // Makes a run that was just noted final: it outlasts a crash of this host.
   virtual Result<> flush() = 0;
+  // One that is no file can tell after probe() too, without the lock.
   virtual bool is_reserved(uint32_t vm) = 0;
   // Whether it could be locked and written.
   virtual Result<> check_is_sound() const = 0;
+
+  // Only RBD has these two.
+
+  // Whether a VMM that has lost its lock could still write, until flush().
+  virtual bool has_lapsed_writer() const { return false; }
+  // Whether another VMM has the VM on an overlay above this image.
+  virtual bool is_reserved_as_base() { return false; }
 
   // Only files have the rest. See MarkFile.
 

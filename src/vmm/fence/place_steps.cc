@@ -44,7 +44,10 @@ Result<> Fence::look_at(Place& place) const {
 }
 
 Result<> Fence::look_below(Place& place) const {
-  const Mark mark = PF_TRY(place.file->look(vm_)).mark;
+  return learn_below(place, PF_TRY(place.file->look(vm_)).mark);
+}
+
+Result<> Fence::learn_below(Place& place, const Mark& mark) const {
   if (!place.first_seen) place.first_seen = mark.only_copies();
   return learn(place, mark);
 }
@@ -61,7 +64,7 @@ Result<> Fence::update(Place& place, Purpose purpose,
   Mark mark = found;
   change(mark);
   if (mark != found) place.entry.replace_if_dropped(mark);
-  place.owes_flush |= matters && purpose == Purpose::kRun;
+  place.owes_flush |= purpose == Purpose::kRun && (matters || place.file->has_lapsed_writer());
   place.has_refused_write = false;
   if (mark != found || place.owes_flush || (matters && purpose != Purpose::kRun)) {
     Result<> written = place.file->write(mark);
@@ -208,7 +211,26 @@ Result<> Fence::check_none_reserved() const {
   auto is_reserved = [this](const Place& place) {
     return place.file->is_open() && place.file->is_reserved(vm_);
   };
-  if (std::ranges::none_of(places_, is_reserved)) return {};
+  if (std::ranges::any_of(places_, is_reserved)) return refuse_as_reserved();
+  return check_writes_no_base();
+}
+
+// QEMU opens a base as it does a top image. Only set_disks() tells them apart, and notes
+// identities.
+Result<> Fence::check_writes_no_base() const {
+  for (const Place& place : places_) {
+    if (place.file->kind() != Kind::kImage || place.identity == 0 ||
+        !place.file->is_reserved_as_base())
+      continue;
+    return fail(kRefused,
+                "{} would run twice: another VMM has it on an overlay above {}. Start it from its "
+                "present definition, or end that VMM first",
+                name_, place.file->path());
+  }
+  return {};
+}
+
+Result<> Fence::refuse_as_reserved() const {
   return fail(kRefused,
               "{} would run twice: another VMM has it stopped or paused, and a boot would cost "
               "that copy its memory or damage its images. Let its move end, or end that VMM first",

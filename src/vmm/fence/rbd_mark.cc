@@ -1,8 +1,7 @@
 #include "vmm/fence/rbd_mark.h"
 
-#include <cstring>
+#include <algorithm>
 #include <thread>
-#include <type_traits>
 #include <utility>
 
 #include "os/wait.h"
@@ -15,10 +14,15 @@ using Presence = RbdHeader::Presence;
 // An administrator may have made the lease longer than this.
 constexpr Duration kPatienceForLease = 100s;
 
-template <typename Record>
-std::string bytes_of(const Record& record) {
-  static_assert(std::has_unique_object_representations_v<Record> && sizeof record == 912);
-  return {reinterpret_cast<const char*>(&record), sizeof record};
+// Or the next boot would take this client for one that has died.
+Result<> withdraw(RbdHeader& header, const RbdStrings& keys) {
+  for (;;) {
+    const RbdStrings values = PF_TRY(header.get(keys));
+    const RbdRecord found(values, header.origin());
+    RbdRecord without = found;
+    without.forget(header.own_client().id);
+    if (without == found || PF_TRY(header.replace(keys, values, without.values()))) return {};
+  }
 }
 
 }  // namespace
@@ -27,58 +31,56 @@ RbdMark::RbdMark(Kind kind, std::string path, uint32_t vm, FindHeader find,
                  Duration patience_for_lock)
     : MarkStore(kind, std::move(path)),
       vm_(vm),
-      key_(key_of(vm)),
+      keys_(RbdRecord::keys_of(vm)),
       find_(std::move(find)),
       patience_for_lock_(patience_for_lock) {}
 
-std::string RbdMark::key_of(uint32_t vm) { return fmt::format("pageferry.fence.{:08x}", vm); }
-
 uint64_t RbdMark::identity() const {
   const Result<std::shared_ptr<RbdHeader>> header = find_();
-  return header ? (*header)->identity() : 0;
+  return header ? (*header)->origin() + 2 * (*header)->own_client().id : 0;
 }
 
-RbdMark::Record RbdMark::record() const {
-  Record found;
-  if (value_.size() < sizeof found) return found;
-  std::memcpy(&found, value_.data(), sizeof found);
-  found.mark = Mark::parse(found.mark.bytes());
-  found.holder.address.back() = '\0';
-  return found;
-}
-
-// A holder that was only cut off keeps its lock, unless the VM has run here meanwhile.
-RbdMark::Record RbdMark::without_own_lock(Record record) const {
-  if (record.holder.id == own_.id) record.holder = lapsed_;
-  return record;
+RbdMark::Reservation RbdMark::own_reservation() const {
+  return kind() == Kind::kBackingImage ? Reservation::kOfTheBase : Reservation::kOfTheVm;
 }
 
 Result<> RbdMark::refresh() {
-  is_value_known_ = false;
+  is_record_known_ = false;
   header_ = PF_TRY(find_());
   own_ = header_->own_client();
-  value_ = PF_TRY(header_->get(key_));
-  is_value_known_ = true;
+  return fetch();
+}
+
+Result<> RbdMark::fetch() {
+  is_record_known_ = false;
+  values_ = PF_TRY(header_->get(keys_));
+  record_ = RbdRecord(values_, header_->origin());
+  is_record_known_ = true;
   return {};
 }
 
 // Returns false if another has changed the record since it was read.
-Result<bool> RbdMark::replace(const Record& record) {
-  std::string value = bytes_of(record);
-  is_value_known_ = false;
-  if (!PF_TRY(header_->replace(key_, value_, value))) return false;
-  value_ = std::move(value);
-  is_value_known_ = true;
-  // Or the next boot would take this client for one that has died.
-  header_->replace_at_close(key_, value_, bytes_of(without_own_lock(record)));
+Result<bool> RbdMark::replace(const RbdRecord& record) {
+  RbdStrings values = record.values();
+  is_record_known_ = false;
+  header_->call_at_close(
+      [keys = keys_](RbdHeader& header) { std::ignore = withdraw(header, keys); });
+  if (!PF_TRY(header_->replace(keys_, values_, values))) return false;
+  values_ = std::move(values);
+  record_ = record;
+  is_record_known_ = true;
   return true;
 }
 
-Result<> RbdMark::change(const std::function<Record(Record)>& how) {
+// It keeps to the header that it has. If QEMU has opened the image anew, the new client's lock may
+// be another store's.
+Result<> RbdMark::change(const std::function<void(RbdRecord&)>& how) {
+  if (!header_) return {};
   for (;;) {
-    if (!is_value_known_) PF_TRY(refresh());
-    const Record changed = how(record());
-    if (bytes_of(changed) == bytes_of(record()) || PF_TRY(replace(changed))) return {};
+    if (!is_record_known_) PF_TRY(fetch());
+    RbdRecord changed = record_;
+    how(changed);
+    if (changed == record_ || PF_TRY(replace(changed))) return {};
   }
 }
 
@@ -90,41 +92,68 @@ Result<bool> RbdMark::is_alive(uint64_t client) {
   return true;
 }
 
-// If it is not, the record was read after its holder was found to be gone.
+// If it is not, the record was read after each rival was found to be gone.
 Result<bool> RbdMark::is_held_by_another() {
   for (const Instant deadline = now() + patience_for_lock_;;) {
-    const RbdHeader::Client holder = record().holder;
-    if (holder.id == 0 || holder.id == own_.id) return false;
-    if (holder.id != lapsed_.id && now() < deadline) {
+    const std::vector<RbdClient> rivals = record_.rivals_of(own_.id);
+    if (rivals.empty()) return false;
+    if (record_.holder() != gone_holder_ && now() < deadline) {
       std::this_thread::sleep_for(1ms);
       PF_TRY(refresh());
       continue;
     }
-    const bool lives = PF_TRY(is_alive(holder.id));
-    lapsed_ = lives ? RbdHeader::Client() : holder;
+    bool lives = false;
+    for (const RbdClient& rival : rivals) lives = lives || PF_TRY(is_alive(rival.id));
+    gone_holder_ = lives ? 0 : record_.holder();
     PF_TRY(refresh());
-    if (record().holder.id == holder.id) return lives;
+    if (record_.rivals_of(own_.id) == rivals) return lives;
   }
+}
+
+Result<> RbdMark::probe() {
+  PF_TRY(refresh());
+  renew_watch();
+  if (wants_lock_) PF_TRY(is_held_by_another());
+  return check_is_sound();
+}
+
+// Many QEMUs in turn may reserve a base, and one that is killed leaves its entry there. One that is
+// only cut off puts that back here.
+void RbdMark::renew_watch() {
+  const bool keeps_base = wants_reservation_ && kind() == Kind::kBackingImage;
+  watching_ = {};
+  if (!(wants_lock_ || wants_reservation_) || (keeps_base && record_.mark() == Mark())) return;
+  const Result<std::set<uint64_t>> watchers = header_->keep_watching();
+  if (!watchers) watching_ = std::unexpected(watchers.error());
+  if (!watchers || !keeps_base) return;
+  std::ignore = change([&](RbdRecord& record) {
+    for (const RbdClient& other : record.reservers(Reservation::kOfTheBase)) {
+      if (other.id != own_.id && !watchers->contains(other.id))
+        record.end_reservation(other.id, Reservation::kOfTheBase);
+    }
+    record.reserve(own_, Reservation::kOfTheBase);
+  });
 }
 
 Result<MarkStore::Look> RbdMark::look(uint32_t /*vm*/) {
   PF_TRY(refresh());
   const bool is_held = kind() != Kind::kBackingImage && PF_TRY(is_held_by_another());
-  return Look{record().mark, is_held ? Holder::kAnotherVmm : Holder::kNobody, true};
+  return Look{record_.mark(), is_held ? Holder::kAnotherVmm : Holder::kNobody, true};
 }
 
 // The first try goes by the record as it was last seen, which saves the blackout a round trip.
 Result<> RbdMark::lock(uint32_t /*vm*/, bool /*beside_a_reader*/) {
+  wants_lock_ = true;
   has_just_locked_ = false;
-  if (is_locked_ && is_value_known_ && record().holder.id == own_.id) return {};
+  if (find_().value_or(nullptr) != header_) is_record_known_ = false;
+  if (is_locked_ && is_record_known_ && record_.holder() == own_.id) return {};
   is_locked_ = false;
-  if (record().holder.id != 0 || find_().value_or(nullptr) != header_) is_value_known_ = false;
+  if (record_.holder() != 0) is_record_known_ = false;
   for (;;) {
-    if (!is_value_known_) PF_TRY(refresh());
+    if (!is_record_known_) PF_TRY(refresh());
     if (PF_TRY(is_held_by_another())) return fail(Error::Kind::kRefused, "{} is locked", path());
-    Record locked = record();
-    if (locked.holder.id != own_.id && locked.holder.id != lapsed_.id) lapsed_ = {};
-    locked.holder = own_;
+    RbdRecord locked = record_;
+    locked.lock(own_);
     const Result<bool> replaced = replace(locked);
     if (replaced && !*replaced) continue;
     locking_ = replaced ? Result<>() : std::unexpected(replaced.error());
@@ -137,56 +166,85 @@ Result<> RbdMark::lock(uint32_t /*vm*/, bool /*beside_a_reader*/) {
   }
 }
 
-// If this fails, the next call tries again.
+// If this fails, the next call tries again. A base is never locked, but the store that had it as
+// the top image may still be letting go.
 void RbdMark::unlock() {
-  is_locked_ = false;
-  if (header_) std::ignore = change([this](Record record) { return without_own_lock(record); });
+  wants_lock_ = is_locked_ = false;
+  if (kind() == Kind::kBackingImage) return;
+  std::ignore = change([this](RbdRecord& record) { record.unlock(own_.id); });
 }
 
 void RbdMark::reserve(uint32_t /*vm*/) {
-  std::ignore = change([this](Record record) {
-    record.reserver = own_.id;
-    return record;
+  const bool is_base = kind() == Kind::kBackingImage;
+  if (std::exchange(wants_reservation_, true) && is_base) return;  // probe() keeps it up.
+  if (find_().value_or(nullptr) != header_ && !refresh()) return;
+  std::ignore = change([&](RbdRecord& record) {
+    if (!is_base || record.mark() != Mark()) record.reserve(own_, own_reservation());
   });
 }
 
 void RbdMark::end_reservation() {
-  if (!header_ || record().reserver != own_.id) return;
-  std::ignore = change([this](Record record) {
-    if (record.reserver == own_.id) record.reserver = 0;
-    return record;
-  });
+  if (!std::exchange(wants_reservation_, false)) return;
+  std::ignore =
+      change([this](RbdRecord& record) { record.end_reservation(own_.id, own_reservation()); });
 }
 
-bool RbdMark::is_reserved(uint32_t /*vm*/) {
-  const uint64_t reserver = record().reserver;
-  return reserver != 0 && reserver != own_.id && is_alive(reserver).value_or(true);
+// A reserver may have a block job, so one that has gone is blocklisted if the VM comes to run here.
+bool RbdMark::has_reserver(Reservation kind) {
+  for (const RbdClient& reserver : record_.reservers(kind)) {
+    if (reserver.id == own_.id) continue;
+    if (is_alive(reserver.id).value_or(true)) return true;
+    if (is_locked_) std::ignore = change([&](RbdRecord& record) { record.note_lapsed(reserver); });
+  }
+  return false;
+}
+
+Result<Mark> RbdMark::read() {
+  if (!is_record_known_) return fail("the mark of {} could not be read", path());
+  return record_.mark();
 }
 
 // Taking the lock has shown that writes work. Another copy may reserve the image at any time.
 Result<> RbdMark::write(const Mark& mark) {
-  const Mark found = record().mark;
+  const Mark found = record_.mark();
   if (std::exchange(has_just_locked_, false) && mark == found) return {};
   PF_TRY(locking_);
-  for (Record next = record(); next.holder.id == own_.id && next.mark == found; next = record()) {
-    next.mark = mark;
-    // The source's own end to its reservation would outdate what replace_at_close() expects.
-    const bool ends_pause = found.find_pause(vm_) != nullptr && mark.find_pause(vm_) == nullptr;
-    if (ends_pause && next.reserver != own_.id) next.reserver = 0;
+  while (record_.holder() == own_.id && record_.mark() == found) {
+    RbdRecord next = record_;
+    next.set_mark(mark, vm_, own_.id);
     if (PF_TRY(replace(next))) return {};
     PF_TRY(refresh());
   }
   return fail(Error::Kind::kPending, "the lock on {} was lost while its mark was changed", path());
 }
 
-// Without the right to blocklist, that holder still stops its guest once it reads the mark.
+std::vector<RbdClient> RbdMark::writers_to_blocklist() const {
+  if (record_.holder() != own_.id) return {};
+  std::vector<RbdClient> writers = record_.writers_but(own_.id);
+  std::erase_if(writers, [this](const RbdClient& one) { return refused_.contains(one.id); });
+  return writers;
+}
+
 Result<> RbdMark::flush() {
-  if (lapsed_.id == 0) return {};
-  Result<> listed = header_->blocklist(lapsed_);
-  if (!listed && listed.error().kind == Error::Kind::kFailed) return listed;
-  lapsed_ = {};
-  header_->replace_at_close(key_, value_, bytes_of(without_own_lock(record())));
+  for (const RbdClient& writer : writers_to_blocklist()) {
+    Result<> listed = header_->blocklist(writer);
+    if (!listed && listed.error().kind == Error::Kind::kFailed) return listed;
+    PF_TRY(change([&](RbdRecord& record) {
+      listed ? record.forget(writer.id) : record.note_lapsed(writer);
+    }));
+    if (listed) continue;
+    refused_.insert(writer.id);
+    blocklisting_ = std::move(listed);
+  }
   return {};
+}
+
+Result<> RbdMark::check_is_sound() const {
+  PF_TRY(locking_);
+  PF_TRY(watching_);
+  auto was_refused = [this](const RbdClient& one) { return refused_.contains(one.id); };
+  return std::ranges::any_of(record_.writers_but(own_.id), was_refused) ? blocklisting_
+                                                                        : Result<>();
 }
 
 }  // namespace pageferry::fence

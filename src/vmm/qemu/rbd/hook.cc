@@ -2,14 +2,19 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
+#include <future>
 #include <vector>
 
 #include "base/synchronized.h"
+#include "os/side_by_side.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/image.h"
 
 namespace pageferry::qemu {
 namespace {
+
+constexpr Duration kPatienceAtExit = 5s;
 
 struct OpenImage {
   void* handle;
@@ -25,10 +30,11 @@ Synchronized<OpenImages>& open_images() {
 
 std::atomic<void (*)(const std::string&)> after_opening = nullptr;
 std::atomic<bool> has_closed = false;
+std::atomic<bool> has_run = false;
 
 // An image has no path if the library is too old to tell it.
-Result<std::shared_ptr<fence::RbdHeader>> find_image(const std::string& path) {
-  return open_images().with([&](OpenImages& all) -> Result<std::shared_ptr<fence::RbdHeader>> {
+Result<std::shared_ptr<RbdImage>> find_image(const std::string& path) {
+  return open_images().with([&](OpenImages& all) -> Result<std::shared_ptr<RbdImage>> {
     for (const auto& [_, image] : all) {
       if (image->path() != path && !image->path().empty()) continue;
       PF_TRY(image->check());
@@ -49,12 +55,12 @@ std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
 void call_after_opening_rbd(void (*call)(const std::string& path)) { after_opening = call; }
 
 bool may_have_rbd_mark(const std::string& path, uint32_t vm) {
-  const Result<std::shared_ptr<fence::RbdHeader>> image = find_image(path);
-  return image && (*image)->get(fence::RbdMark::key_of(vm)) != "";
+  const Result<std::shared_ptr<RbdImage>> image = find_image(path);
+  return image && (*image)->get(fence::RbdRecord::keys_of(vm)) != fence::RbdStrings();
 }
 
 uint64_t identify_rbd_image(const std::string& path) {
-  const Result<std::shared_ptr<fence::RbdHeader>> image = find_image(path);
+  const Result<std::shared_ptr<RbdImage>> image = find_image(path);
   return image ? (*image)->identity() : 0;
 }
 
@@ -63,6 +69,23 @@ bool can_read_rbd_image(const std::string& path) {
   std::erase_if(images, [&](const OpenImage& one) { return one.image->path() != path; });
   return !images.empty() && std::ranges::all_of(images, &RbdImage::is_readable, &OpenImage::image);
 }
+
+bool has_rbd_images() { return !open_images().load().empty(); }
+
+void withdraw_from_rbd_images() {
+  MemoryPatience patience;
+  const OpenImages images = open_images().load();
+  if (images.empty() || has_run) return;
+  std::promise<void> done;
+  const std::future<void> all_done = done.get_future();
+  auto close_all = [images, done = std::move(done)]() mutable {
+    run_side_by_side(images.size(), [&](size_t index) { images[index].image->close(); });
+    done.set_value();
+  };
+  if (start_thread("pf-fence", std::move(close_all))) all_done.wait_for(kPatienceAtExit);
+}
+
+void keep_rbd_locks_at_exit() { has_run = true; }
 
 bool has_closed_rbd_image() { return has_closed.exchange(false); }
 
@@ -74,6 +97,8 @@ extern "C" [[gnu::visibility("default")]] int rbd_open(void* pool, const char* n
   MemoryPatience patience;
   auto image = std::make_shared<RbdImage>(pool, *handle);
   open_images().with([&](OpenImages& all) { all.emplace_back(*handle, image); });
+  // A QEMU that fails to start closes no image. This runs before the destructors of Ceph's globals.
+  [[maybe_unused]] static const int at_exit = std::atexit(withdraw_from_rbd_images);
   if (auto* call = after_opening.load(); call != nullptr && image->check()) call(image->path());
   return status;
 }

@@ -28,6 +28,15 @@ uint64_t identify_rbd_image(const std::string& path);
 // thread has to hold QEMU's big lock meanwhile.
 bool can_read_rbd_image(const std::string& path);
 
+bool has_rbd_images();
+
+// Call it before _exit(). exit() calls it itself. It takes this QEMU's locks and reservations off
+// its images, or the next VMM would wait for a lease to end. It waits for Ceph, for a few seconds.
+void withdraw_from_rbd_images();
+// From now on that does nothing: a guest's writes may be on their way, so the next VMM has to
+// blocklist a QEMU that exits without closing its images.
+void keep_rbd_locks_at_exit();
+
 // Whether QEMU has closed an image since the last call.
 bool has_closed_rbd_image();
 

@@ -8,14 +8,23 @@
 #include <span>
 #include <system_error>
 #include <utility>
+#include <vector>
 
+#include "vmm/fence/digest.h"
+#include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/paths.h"
 
 namespace pageferry::qemu {
 namespace {
 
+using fence::RbdClient;
+using fence::RbdStrings;
+
 constexpr int kBlocklisted = -ESHUTDOWN;
 constexpr uint64_t kPatienceForAnswerMs = 1000;
+// Ceph's default is an hour, and a host that is cut off keeps its writes queued for any time.
+constexpr uint32_t kBlocklistSeconds = 10 * 365 * 24 * 60 * 60;
+constexpr const char* kExclusiveLock = "rbd_lock";
 using Name = std::array<char, 4096>;
 
 }  // namespace
@@ -38,7 +47,9 @@ struct RbdImage::Library {
 // NOLINTNEXTLINE(bugprone-macro-parentheses): it declares a member.
 #define PF_FUNCTION(name) decltype(&::name) name = reinterpret_cast<decltype(&::name)>(find(#name))
   PF_FUNCTION(rados_blocklist_add);
+  PF_FUNCTION(rados_break_lock);
   PF_FUNCTION(rados_buffer_free);
+  PF_FUNCTION(rados_cluster_fsid);
   PF_FUNCTION(rados_connect);
   PF_FUNCTION(rados_create_read_op);
   PF_FUNCTION(rados_create_with_context);
@@ -55,7 +66,9 @@ struct RbdImage::Library {
   PF_FUNCTION(rados_ioctx_get_namespace);
   PF_FUNCTION(rados_ioctx_get_pool_name);
   PF_FUNCTION(rados_ioctx_set_namespace);
+  PF_FUNCTION(rados_list_lockers);
   PF_FUNCTION(rados_notify2);
+  PF_FUNCTION(rados_notify_ack);
   PF_FUNCTION(rados_omap_get_end);
   PF_FUNCTION(rados_omap_get_next2);
   PF_FUNCTION(rados_read_op_omap_get_vals_by_keys);
@@ -63,25 +76,32 @@ struct RbdImage::Library {
   PF_FUNCTION(rados_release_read_op);
   PF_FUNCTION(rados_release_write_op);
   PF_FUNCTION(rados_shutdown);
+  PF_FUNCTION(rados_stat);
+  PF_FUNCTION(rados_unwatch2);
   PF_FUNCTION(rados_wait_for_latest_osdmap);
+  PF_FUNCTION(rados_watch2);
+  PF_FUNCTION(rados_watch_flush);
   PF_FUNCTION(rados_write_op_assert_exists);
   PF_FUNCTION(rados_write_op_omap_cmp);
   PF_FUNCTION(rados_write_op_omap_set);
   PF_FUNCTION(rados_write_op_operate);
+  PF_FUNCTION(rbd_get_block_name_prefix);
+  PF_FUNCTION(rbd_get_data_pool_id);
   PF_FUNCTION(rbd_get_id);
   PF_FUNCTION(rbd_get_name);
-  PF_FUNCTION(rbd_read);
+  PF_FUNCTION(rbd_watchers_list);
+  PF_FUNCTION(rbd_watchers_list_cleanup);
 #undef PF_FUNCTION
 };
 
 RbdImage::RbdImage(void* pool, void* image)
-    : library_(std::make_unique<Library>()), image_(image), pool_(pool) {
-  usable_ = identify(pool, image);
+    : library_(std::make_unique<Library>()), qemus_pool_(pool), image_(image), pool_(pool) {
+  usable_ = identify();
 }
 
 RbdImage::~RbdImage() = default;
 
-Result<> RbdImage::identify(void* pool, void* image) {
+Result<> RbdImage::identify() {
   constexpr auto kKeepsNoMark = Error::Kind::kNotFound;
   const Library& ceph = *library_;
   if (ceph.missing != nullptr)
@@ -89,16 +109,21 @@ Result<> RbdImage::identify(void* pool, void* image) {
                 ceph.missing);
   Name pool_name{}, space{}, name{}, id{};
   size_t room = name.size();
-  ceph.rados_ioctx_get_pool_name(pool, pool_name.data(), pool_name.size());
-  ceph.rados_ioctx_get_namespace(pool, space.data(), space.size());
-  ceph.rbd_get_name(image, name.data(), &room);
+  ceph.rados_ioctx_get_pool_name(qemus_pool_, pool_name.data(), pool_name.size());
+  ceph.rados_ioctx_get_namespace(qemus_pool_, space.data(), space.size());
+  ceph.rbd_get_name(image_, name.data(), &room);
   space_ = space.data();
   path_ = rbd_path(pool_name.data(), space_, name.data());
-  if (ceph.rbd_get_id(image, id.data(), id.size()) < 0)
+  if (ceph.rbd_get_id(image_, id.data(), id.size()) < 0)
     return fail(kKeepsNoMark, "{} has RBD's format 1, which can keep no mark", path_);
   header_ = fmt::format("rbd_header.{}", id.data());
 
-  rados_t cluster = ceph.rados_ioctx_get_cluster(pool);
+  rados_t cluster = ceph.rados_ioctx_get_cluster(qemus_pool_);
+  Name cluster_id{};
+  ceph.rados_cluster_fsid(cluster, cluster_id.data(), cluster_id.size());
+  const std::string origin = fmt::format("{}/{}/{}/{}", cluster_id.data(),
+                                         ceph.rados_ioctx_get_id(qemus_pool_), space_, header_);
+  origin_ = fence::digest_of(std::as_bytes(std::span(origin)));
   client_.id = ceph.rados_get_instance_id(cluster);
   if (char* address = nullptr; ceph.rados_getaddrs(cluster, &address) == 0 && address != nullptr) {
     std::string_view(address).copy(client_.address.data(), client_.address.size() - 1);
@@ -131,7 +156,7 @@ int RbdImage::reconnect() {
 }
 
 Result<> RbdImage::use(const char* step, const std::function<int(void* pool)>& operation) {
-  ScopedLock lock(mutex_);
+  std::scoped_lock lock(mutex_);
   if (pool_ == nullptr) return fail(Error::Kind::kNotFound, "QEMU has closed {}", path_);
   int status = operation(pool_);
   if (status == kBlocklisted && own_cluster_ == nullptr && reconnect() == 0)
@@ -142,17 +167,29 @@ Result<> RbdImage::use(const char* step, const std::function<int(void* pool)>& o
                                      : std::generic_category().message(-status));
 }
 
+// A read through librbd takes RBD's exclusive lock if the image has a journal or copies on reads.
+// The source's next write would then wait for this QEMU, for a whole lease if it has died.
 bool RbdImage::is_readable() const {
-  std::array<char, 512> sector;
-  return library_->rbd_read(image_, 0, sector.size(), sector.data()) > 0;
+  const Library& ceph = *library_;
+  Name prefix{};
+  rados_ioctx_t data = nullptr;
+  if (ceph.missing != nullptr ||
+      ceph.rbd_get_block_name_prefix(image_, prefix.data(), prefix.size()) < 0 ||
+      ceph.rados_ioctx_create2(ceph.rados_ioctx_get_cluster(qemus_pool_),
+                               ceph.rbd_get_data_pool_id(image_), &data) < 0)
+    return false;
+  const std::unique_ptr<void, decltype(ceph.rados_ioctx_destroy)> end(data,
+                                                                      ceph.rados_ioctx_destroy);
+  ceph.rados_ioctx_set_namespace(data, space_.c_str());
+  const std::string first = fmt::format("{}.{:016x}", prefix.data(), 0);
+  const int status = ceph.rados_stat(data, first.c_str(), nullptr, nullptr);
+  return status == 0 || status == -ENOENT;
 }
 
 void RbdImage::close() {
-  ScopedLock lock(mutex_);
-  const auto [key, before, after] = std::exchange(at_close_, {});
-  lock.unlock();
-  if (before != after) std::ignore = replace(key, before, after);
-  lock.lock();
+  std::scoped_lock lock(mutex_);
+  if (const auto step = std::exchange(at_close_, nullptr)) step(*this);
+  stop_watching();
   if (own_cluster_ != nullptr) {
     library_->rados_ioctx_destroy(pool_);
     library_->rados_shutdown(std::exchange(own_cluster_, nullptr));
@@ -160,46 +197,52 @@ void RbdImage::close() {
   pool_ = nullptr;
 }
 
-void RbdImage::replace_at_close(std::string key, std::string before, std::string after) {
-  ScopedLock lock(mutex_);
-  at_close_ = {std::move(key), std::move(before), std::move(after)};
+void RbdImage::call_at_close(std::function<void(RbdHeader&)> step) {
+  std::scoped_lock lock(mutex_);
+  at_close_ = std::move(step);
 }
 
-Result<std::string> RbdImage::get(const std::string& key) {
+Result<RbdStrings> RbdImage::get(const RbdStrings& keys) {
   const Library& ceph = *library_;
-  std::string found;
+  RbdStrings found;
   PF_TRY(use("reading the mark of", [&](void* pool) {
     const std::unique_ptr<void, decltype(ceph.rados_release_read_op)> read(
         ceph.rados_create_read_op(), ceph.rados_release_read_op);
-    const char* name = key.c_str();
+    const std::array names{keys.mark.c_str(), keys.clients.c_str()};
     rados_omap_iter_t values = nullptr;
-    ceph.rados_read_op_omap_get_vals_by_keys(read.get(), &name, 1, &values, nullptr);
+    ceph.rados_read_op_omap_get_vals_by_keys(read.get(), names.data(), names.size(), &values,
+                                             nullptr);
     const std::unique_ptr<void, decltype(ceph.rados_omap_get_end)> end(values,
                                                                        ceph.rados_omap_get_end);
     int status = ceph.rados_read_op_operate(read.get(), pool, header_.c_str(), 0);
-    char* value = nullptr;
-    size_t size = 0;
-    if (status >= 0) status = ceph.rados_omap_get_next2(values, nullptr, &value, nullptr, &size);
-    if (value != nullptr) found.assign(value, size);
+    while (status >= 0) {
+      char *key = nullptr, *value = nullptr;
+      size_t size = 0;
+      status = ceph.rados_omap_get_next2(values, &key, &value, nullptr, &size);
+      if (key == nullptr) break;
+      if (size > 0) (key == keys.mark ? found.mark : found.clients).assign(value, size);
+    }
     return status;
   }));
   return found;
 }
 
 // Without the flag, a write to a pool that is full waits for room.
-Result<bool> RbdImage::replace(const std::string& key, const std::string& before,
-                               const std::string& after) {
+Result<bool> RbdImage::replace(const RbdStrings& keys, const RbdStrings& before,
+                               const RbdStrings& after) {
   const Library& ceph = *library_;
   bool had_changed = false;
   PF_TRY(use("writing the mark of", [&](void* pool) {
     rados_write_op_t write = ceph.rados_create_write_op();
-    const char* name = key.c_str();
-    const char* value = after.data();
-    const size_t size = after.size();
+    const std::array names{keys.mark.c_str(), keys.clients.c_str()};
+    const std::array values{after.mark.data(), after.clients.data()};
+    const std::array sizes{after.mark.size(), after.clients.size()};
     ceph.rados_write_op_assert_exists(write);
-    ceph.rados_write_op_omap_cmp(write, name, LIBRADOS_CMPXATTR_OP_EQ, before.data(), before.size(),
-                                 nullptr);
-    ceph.rados_write_op_omap_set(write, &name, &value, &size, 1);
+    for (const auto part : {&RbdStrings::mark, &RbdStrings::clients}) {
+      ceph.rados_write_op_omap_cmp(write, (keys.*part).c_str(), LIBRADOS_CMPXATTR_OP_EQ,
+                                   (before.*part).data(), (before.*part).size(), nullptr);
+    }
+    ceph.rados_write_op_omap_set(write, names.data(), values.data(), sizes.data(), names.size());
     const int status = ceph.rados_write_op_operate(write, pool, header_.c_str(), nullptr,
                                                    LIBRADOS_OPERATION_FULL_TRY);
     ceph.rados_release_write_op(write);
@@ -207,6 +250,46 @@ Result<bool> RbdImage::replace(const std::string& key, const std::string& before
     return had_changed ? 0 : status;
   }));
   return !had_changed;
+}
+
+// librbd never watches again once it has been blocklisted, although its writes work when that is
+// lifted. So QEMU's client gets a watch of ours, for as long as it has no other.
+Result<std::set<uint64_t>> RbdImage::keep_watching() {
+  const Library& ceph = *library_;
+  std::set<uint64_t> ids;
+  PF_TRY(use("watching", [&](void* /*pool*/) {
+    std::vector<rbd_image_watcher_t> watchers(8);
+    size_t count = watchers.size();
+    int status = 0;
+    while ((status = ceph.rbd_watchers_list(image_, watchers.data(), &count)) == -ERANGE)
+      watchers.resize(count);
+    if (status < 0) return status;
+    const auto own = std::ranges::count(std::span(watchers).first(count),
+                                        static_cast<int64_t>(client_.id), &rbd_image_watcher_t::id);
+    for (size_t at = 0; at < count; ++at) ids.insert(watchers[at].id);
+    ceph.rbd_watchers_list_cleanup(watchers.data(), count);
+    if (own != 1) stop_watching();
+    return own == 0 ? watch() : 0;
+  }));
+  return ids;
+}
+
+int RbdImage::watch() {
+  auto answer = [](void* context, uint64_t notification, uint64_t watch, uint64_t, void*, size_t) {
+    const auto& self = *static_cast<const RbdImage*>(context);
+    self.library_->rados_notify_ack(self.qemus_pool_, self.header_.c_str(), notification, watch,
+                                    nullptr, 0);
+  };
+  const int status = library_->rados_watch2(
+      qemus_pool_, header_.c_str(), &own_watch_, answer, [](void*, uint64_t, int) {}, this);
+  if (status < 0) own_watch_ = 0;
+  return status;
+}
+
+void RbdImage::stop_watching() {
+  if (own_watch_ == 0) return;
+  library_->rados_unwatch2(qemus_pool_, std::exchange(own_watch_, 0));
+  library_->rados_watch_flush(library_->rados_ioctx_get_cluster(qemus_pool_));
 }
 
 // librbd takes an empty notification for a change of the header, and answers it from its own
@@ -239,14 +322,39 @@ Result<RbdImage::Presence> RbdImage::call(uint64_t client) {
 }
 
 // QEMU's later writes carry the epoch of the new map, so each OSD has that before it takes one.
-Result<> RbdImage::blocklist(const Client& client) {
+Result<> RbdImage::blocklist(const RbdClient& client) {
   const Library& ceph = *library_;
-  return use("blocklisting the last holder of", [&](void* pool) {
-    rados_t cluster = ceph.rados_ioctx_get_cluster(pool);
+  const std::string step =
+      fmt::format("blocklisting {}, a former writer of", client.address.data());
+  Result<> listed = use(step.c_str(), [&](void* pool) {
     auto address = client.address;
-    const int status = ceph.rados_blocklist_add(cluster, address.data(), 0);
-    return status < 0 ? status : ceph.rados_wait_for_latest_osdmap(cluster);
+    int status = ceph.rados_blocklist_add(ceph.rados_ioctx_get_cluster(pool), address.data(),
+                                          kBlocklistSeconds);
+    if (status == 0)
+      status = ceph.rados_wait_for_latest_osdmap(ceph.rados_ioctx_get_cluster(qemus_pool_));
+    return status < 0 ? status : break_exclusive_lock(pool, client.id);
   });
+  if (!listed && listed.error().kind == Error::Kind::kInvalid) {
+    listed.error().message += ". Its writes may still land. Give this user mon 'profile rbd'";
+    say(listed.error().message);
+  }
+  return listed;
+}
+
+// librbd would blocklist that client once more to break its lock, and so cut the entry to an hour.
+int RbdImage::break_exclusive_lock(void* pool, uint64_t client) const {
+  const Library& ceph = *library_;
+  Name tag{}, owner{}, cookie{}, address{};
+  std::array<size_t, 4> rooms{tag.size(), owner.size(), cookie.size(), address.size()};
+  int is_exclusive = 0;
+  const ssize_t owners = ceph.rados_list_lockers(
+      pool, header_.c_str(), kExclusiveLock, &is_exclusive, tag.data(), rooms.data(), owner.data(),
+      &rooms[1], cookie.data(), &rooms[2], address.data(), &rooms[3]);
+  if (owners < 0) return static_cast<int>(owners);
+  if (owner.data() != fmt::format("client.{}", client)) return 0;
+  const int status =
+      ceph.rados_break_lock(pool, header_.c_str(), kExclusiveLock, owner.data(), cookie.data());
+  return status == -ENOENT ? 0 : status;
 }
 
 }  // namespace pageferry::qemu

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 
-#include "base/mutex.h"
 #include "vmm/fence/rbd_mark.h"
 
 namespace pageferry::qemu {
@@ -24,39 +24,50 @@ class RbdImage final : public fence::RbdHeader {
   const std::string& path() const { return path_; }
   // Fails with kNotFound if the image can keep no mark.
   Result<> check() const { return usable_; }
-  // Reads its first sector as QEMU would. QEMU must not close the image meanwhile.
+  // It differs from image to image, outlives a rename or a copy of the pool, and is never 0.
+  uint64_t identity() const;
+  // Whether QEMU's client can reach the image's first object. QEMU must not close it meanwhile.
   bool is_readable() const;
-  // Call it before QEMU closes the image. It waits for a call that is under way, and later ones
-  // fail.
+  // Call it before QEMU closes the image, or exits. It waits for a call that is under way, and
+  // later ones fail.
   void close();
 
-  Client own_client() const override { return client_; }
-  uint64_t identity() const override;
-  Result<std::string> get(const std::string& key) override;
-  Result<bool> replace(const std::string& key, const std::string& before,
-                       const std::string& after) override;
-  void replace_at_close(std::string key, std::string before, std::string after) override;
+  fence::RbdClient own_client() const override { return client_; }
+  uint64_t origin() const override { return origin_; }
+  Result<fence::RbdStrings> get(const fence::RbdStrings& keys) override;
+  Result<bool> replace(const fence::RbdStrings& keys, const fence::RbdStrings& before,
+                       const fence::RbdStrings& after) override;
+  void call_at_close(std::function<void(RbdHeader&)> step) override;
+  Result<std::set<uint64_t>> keep_watching() override;
   Result<Presence> call(uint64_t client) override;
-  Result<> blocklist(const Client& client) override;
+  Result<> blocklist(const fence::RbdClient& client) override;
 
  private:
   struct Library;
 
-  Result<> identify(void* pool, void* image);
+  Result<> identify();
   // Runs `operation`, which returns 0 or minus an errno, on the pool.
   Result<> use(const char* step, const std::function<int(void* pool)>& operation);
-  int reconnect() PF_REQUIRES(mutex_);
+  int reconnect();
+  int watch();
+  void stop_watching();
+  int break_exclusive_lock(void* pool, uint64_t client) const;
 
   const std::unique_ptr<Library> library_;
+  void* const qemus_pool_;
   void* const image_;
   std::string path_, space_, header_;
-  Client client_;
+  fence::RbdClient client_;
+  uint64_t origin_ = 0;
   Result<> usable_;
 
-  CheckedMutex mutex_;
-  void* pool_ PF_GUARDED_BY(mutex_);                   // Null once the image is closed.
-  void* own_cluster_ PF_GUARDED_BY(mutex_) = nullptr;  // See reconnect().
-  std::array<std::string, 3> at_close_ PF_GUARDED_BY(mutex_);
+  // It covers the rest. The thread that closes the image keeps it through its own last calls, so
+  // that no other can take the lock again after those.
+  std::recursive_mutex mutex_;
+  void* pool_;                   // Null once the image is closed.
+  void* own_cluster_ = nullptr;  // See reconnect().
+  uint64_t own_watch_ = 0;       // See keep_watching().
+  std::function<void(RbdHeader&)> at_close_;
 };
 
 }  // namespace pageferry::qemu

@@ -26,6 +26,8 @@ using Kind = fence::MarkFile::Kind;
 constexpr Duration kBetweenLooks = 100ms;
 // Another VMM that wants the lock meanwhile waits for longer than this.
 constexpr Duration kWaitForCont = fence::kPatienceForLock / 2;
+// libvirt resets a guest that has powered off, and starts it again, within milliseconds.
+constexpr Duration kWaitForReboot = 10s;
 constexpr int kRunStatePaused = 4;
 
 RunFence* installed = nullptr;  // QEMU gives a command no context.
@@ -46,6 +48,13 @@ bool is_written_as_it_opens(const Json& inserted) {
   return image->value(Json::json_pointer("/format-specific/data/lazy-refcounts"), false) ||
          image->value("dirty-flag", false) ||
          block_layer::has_persistent_bitmaps(inserted.at("node-name"));
+}
+
+// There is no VM yet, and to close the disks would be to write them.
+[[noreturn]] void exit_as_refused(const Error& error) {
+  say(error.message);
+  withdraw_from_rbd_images();
+  ::_exit(kExitRefused);
 }
 
 }  // namespace
@@ -77,14 +86,49 @@ RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
       [](void* context, bool running, int) {
         MemoryPatience patience;
         auto& self = *static_cast<RunFence*>(context);
-        if (running) return self.pass();
-        self.has_jobs_ = may_have_jobs_or_exports();
-        self.look_for_fragile_disks();
-        self.set_fragile(self.is_fragile_ || self.has_jobs_);
-        self.handle_stop();
-        self.keep_renewing();
+        running ? self.pass() : self.note_stop();
       },
       this, INT_MIN);
+}
+
+void RunFence::note_stop() {
+  has_jobs_ = may_have_jobs_or_exports();
+  look_for_fragile_disks();
+  set_fragile(is_fragile_ || has_jobs_);
+  has_guest_ended_ = is_in("shutdown") || is_in("guest-panicked");
+  if (has_guest_ended_) {
+    handle_guest_end();
+    await_reboot();
+  } else {
+    finish_writes();
+    handle_stop();
+  }
+  keep_renewing();
+}
+
+// QEMU does this only after the lock would have gone, and a late write could then land after
+// another copy's. A job keeps the disks reserved, and a drain would wake it ahead of its speed
+// limit.
+void RunFence::finish_writes() {
+  if (!link_.check() || has_jobs_ || is_in_coroutine_() || !holds_any_lock()) return;
+  block_layer::drain();
+  flush_all_();
+}
+
+// QEMU has flushed its disks by the time that another thread gets its big lock.
+void RunFence::await_reboot() {
+  auto end_wait = [this, end = ++guest_ends_] {
+    std::this_thread::sleep_for(kWaitForReboot);
+    BigLock lock(qemu_);
+    if (has_guest_ended_ && end == guest_ends_) stop_awaiting_start();
+  };
+  if (start_thread("pf-fence", end_wait)) return;
+  finish_writes();
+  stop_awaiting_start();
+}
+
+bool RunFence::is_in(const char* state) const {
+  return link_.check() && is_in_state_(number_of_(run_states_, state, -1, nullptr));
 }
 
 Result<> RunFence::take_for_opening_disks() {
@@ -106,10 +150,8 @@ void RunFence::handle_open(const char* path) {
 }
 
 void RunFence::take_or_exit(const char* path) {
-  if (Result<> taken = catching([&] { return take_to_open(path); }); !taken) {
-    say(taken.error().message);
-    ::_exit(kExitRefused);  // There is no VM yet.
-  }
+  if (Result<> taken = catching([&] { return take_to_open(path); }); !taken)
+    exit_as_refused(taken.error());
 }
 
 void RunFence::handle_machine_built() {
@@ -134,13 +176,17 @@ void RunFence::handle_machine_built() {
   if (!is_of_a_boot_) return;
   auto admit = [this]() -> Result<> {
     if (admit_boot_) PF_TRY(admit_boot_([this] { use_disks(list_disks()); }));
+    PF_TRY(check_bases());
     return note_tables();
   };
-  if (Result<> noted = catching(admit); !noted) {
-    say(noted.error().message);
-    ::_exit(kExitRefused);  // There is no VM yet, and to close the disks would be to write them.
-  }
+  if (Result<> admitted = catching(admit); !admitted) exit_as_refused(admitted.error());
   let_go();
+}
+
+Result<> RunFence::check_bases() {
+  if (!has_rbd_images()) return {};
+  use_disks(list_disks());
+  return check_opened_disks();
 }
 
 // QEMU reads an image's tables as it opens it, and not again at the first `cont`.
@@ -229,6 +275,15 @@ void RunFence::tell_of_local_disk(const Files& files) {
   });
 }
 
+void RunFence::tell_of_trouble() {
+  if (teller_ == nullptr) return;
+  told_trouble_.with([&](std::string& told) {
+    const std::string why = has_rbd_images() ? why_none() : "";
+    if (std::exchange(told, why) != why)
+      teller_->tell([&](vmm::Facts& facts) { facts.why_no_fence = why; });
+  });
+}
+
 Result<> RunFence::prepare_pause() {
   find_disks();
   PF_TRY(check_origin());
@@ -258,7 +313,16 @@ Result<> RunFence::admit_cont() {
   gate_.await("start");
   follow_disks(Look::kForAStart);
   PF_TRY(check_origin());
-  return rehearse_start();
+  Result<> admitted = rehearse_start();
+  auto is_decided = [&] { return admitted || admitted.error().kind == Error::Kind::kRefused; };
+  if (!has_guest_ended_ || is_decided()) return admitted;
+  // libvirt ends a domain if the `cont` of its reboot fails.
+  say({"the reboot waits, since ", admitted.error().message});
+  poll_until(kNever, kBetweenLooks, [&] {
+    admitted = rehearse_start();
+    return is_decided();
+  });
+  return admitted;
 }
 
 // A stream's name is the nanosecond at which the guest's clock has stopped, which it carries.
@@ -296,6 +360,8 @@ void RunFence::pass() {
   if (gate_.puts_off_start()) return;  // The gate stops it again.
   gate_.await("start");
   has_run_ = true;
+  has_guest_ended_ = false;
+  keep_rbd_locks_at_exit();
   has_jobs_ = false;  // The lock stands for them.
   follow_disks(Look::kForAStart);
   forget_stream();
@@ -303,6 +369,7 @@ void RunFence::pass() {
     say({"the start waits, since ", started.error().message});
     std::ignore = poll_until(kNever, kBetweenLooks, [this] { return start(); });
   }
+  tell_of_trouble();
   keep_renewing();
 }
 
@@ -340,6 +407,7 @@ void RunFence::renew_or_stop() {
     handle_plug();
   }
   Result<> is_fresh = renew();
+  tell_of_trouble();
   if (!link_.check()) return;
   if (!is_fresh) {
     say({"the guest is stopped, since ", is_fresh.error().message});

@@ -33,7 +33,8 @@ class RunFence final : public fence::Fence {
   void ask_once_disks_are_open(AdmitBoot admit) { admit_boot_ = std::move(admit); }
   bool is_of_a_boot() const { return is_of_a_boot_; }
 
-  // Call it before main(). From then on find_disks() tells whether all marks are on local storage.
+  // Call it before main(). From then on find_disks() tells whether all marks are on local storage,
+  // and each start and renewal why a VM on RBD has no fence.
   void tell_through(Teller& teller) { teller_ = &teller; }
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
@@ -51,6 +52,11 @@ class RunFence final : public fence::Fence {
   void handle_open(const char* path);
   void take_or_exit(const char* path);
   void handle_machine_built();
+  Result<> check_bases();
+  void note_stop();
+  void finish_writes();
+  void await_reboot();
+  bool is_in(const char* state) const;
   void handle_shutdown();
   Result<> check_tables();
   Result<> admit_write(ImageCommand command);
@@ -77,6 +83,7 @@ class RunFence final : public fence::Fence {
   Result<bool> has_fragile_image();
   void use_disks(const Result<Files>& files);
   void tell_of_local_disk(const Files& files);
+  void tell_of_trouble();
   void keep_renewing();
   bool may_have_pivoted();
   void renew_or_stop();
@@ -91,6 +98,11 @@ class RunFence final : public fence::Fence {
   void (*free_list_)(void* list) = link_("qlist_unref");
   int64_t (*clock_)() = link_("cpu_get_clock");
   bool (*runs_)() = link_("runstate_is_running");
+  const void* run_states_ = link_("RunState_lookup");
+  int (*number_of_)(const void* names, const char* name, int otherwise,
+                    QemuError**) = link_("qapi_enum_parse");
+  bool (*is_in_state_)(int state) = link_("runstate_check");
+  int (*flush_all_)() = link_("bdrv_flush_all");
   bool (*pauses_before_switchover_)() = link_("migrate_pause_before_switchover");
   bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
   void (*on_shutdown_)(Notifier*) = link_("qemu_register_shutdown_notifier");
@@ -104,10 +116,12 @@ class RunFence final : public fence::Fence {
   StreamCheck streams_{gate_, [this](bool is_at_end) { return admit_stream(is_at_end); }};
   AdmitBoot admit_boot_;
   Teller* teller_ = nullptr;
-  Synchronized<std::string> told_local_disk_;
+  Synchronized<std::string> told_local_disk_, told_trouble_;
   bool is_of_a_boot_ = false;
-  bool is_renewing_ = false;  // Under QEMU's big lock, like the next.
+  bool is_renewing_ = false;  // Under QEMU's big lock, like the next three.
   Files last_listed_;
+  bool has_guest_ended_ = false;  // It has powered off or crashed, and has not run since.
+  uint64_t guest_ends_ = 0;
   std::atomic<bool> has_run_ = false;
   std::atomic<bool> has_refused_resume_ = false;
   std::atomic<bool> was_resumed_ = false;  // The VM is ours, though it may have stayed paused.
