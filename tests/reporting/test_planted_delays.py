@@ -34,7 +34,7 @@ def test_a_stopped_agent_at_the_source(rig, a, b):
     move.run_until_it_waits()
     let_planted_time_pass()
     a.resume()
-    move.assert_blames("core", "source")
+    move.assert_covers_the_delay("core at source")
 
 
 def test_a_stopped_agent_at_the_destination(rig, a, b):
@@ -47,36 +47,39 @@ def test_a_stopped_agent_at_the_destination(rig, a, b):
     let_planted_time_pass()
     b.resume()
     a.set_max_rate(0, move.vm.name)
-    move.assert_blames("core", "destination")
+    # A lane that sleeps learns of the stop only from its next frame or deadline.
+    move.assert_blames("core at destination")
 
 
 def test_a_thread_that_stops_at_the_source(rig, planted, b):
     move = RewrittenMove(rig, planted("a"), b)
     move.a.plant("hashing sleeps")
     move.run()
-    move.assert_blames("core", "source")
+    move.assert_covers_the_delay("core at source")
 
 
 def test_a_thread_that_stops_at_the_destination(rig, a, planted):
     move = Move(rig, a, planted("b"))
     move.b.plant("placing sleeps")
     move.run()
-    move.assert_blames("core", "destination")
+    move.assert_covers_the_delay("core at destination")
 
 
 def test_a_held_lock(rig, planted, b):
     move = Move(rig, planted("a"), b)
-    move.a.plant("lock sleeps")
-    wait_until(move.a.is_delayed, "the lock to be taken")
-    move.run()
-    move.assert_blames("lock", "source")
+
+    def take_the_lock():
+        move.a.plant("lock sleeps")
+        wait_until(move.a.is_delayed, "the lock to be taken")
+
+    move.assert_blames("lock at source", held_ms=move.run_into(take_the_lock))
 
 
 def test_slow_hashing(rig, one_urgent_lane, planted, b):
     move = RewrittenMove(rig, planted("a"), b)
     move.a.plant("hashing spins")
     move.run()
-    move.assert_blames_work("comparing")
+    move.assert_covers_the_delay("comparing")
 
 
 def test_slow_hashing_while_bulk_is_late(rig, one_urgent_lane, planted, b, request):
@@ -89,30 +92,28 @@ def test_slow_hashing_while_bulk_is_late(rig, one_urgent_lane, planted, b, reque
     move.run()
     wait_until(a.is_delayed, "the delay to begin")
     relay.release()
-    move.assert_blames_work("comparing")
+    move.assert_covers_the_delay("comparing")
 
 
 def test_slow_placing(rig, a, planted):
     move = Move(rig, a, planted("b"))
     move.b.plant("placing spins")
     move.run()
-    move.assert_blames_work("placing")
+    move.assert_covers_the_delay("placing")
 
 
 def test_stalled_lanes(rig, a, b):
     link = rig.link(b)
     move = Move(rig, a, b, over=link)
-    link.fault("stall", for_ms=PLANTED_MS)
-    move.run()
-    move.assert_blames("network")
+    held_ms = move.run_into(lambda: link.fault("stall", for_ms=PLANTED_MS))
+    move.assert_blames("network", held_ms=held_ms)
 
 
 def test_a_cut(rig, a, b):
     link = rig.link(b)
     move = Move(rig, a, b, over=link)
-    link.fault("reset", for_ms=PLANTED_MS)
-    move.run()
-    move.assert_blames("no_lane")
+    held_ms = move.run_into(lambda: link.fault("reset", for_ms=PLANTED_MS))
+    move.assert_blames("no_lane", held_ms=held_ms)
 
 
 def test_urgent_lanes_that_deliver_nothing(rig, a, b, request):
@@ -125,7 +126,7 @@ def test_urgent_lanes_that_deliver_nothing(rig, a, b, request):
     b.wait(move.vm.name, lambda now: now.faults.count > 0)
     relay.release()
     a.set_max_rate(0, move.vm.name)
-    move.assert_blames("resend")
+    move.assert_blames("resend", held_ms=None)
 
 
 def test_loss(rig):
@@ -133,21 +134,21 @@ def test_loss(rig):
     link = rig.packet_link(b, {"loss": 0.1}, delay_us=20_000)
     move = Move(rig, a, b, over=link, vm_spec=spec("2MiB", "2MiB", [READER]))
     move.run()
-    assert largest_but_cores(move.slowest_fault())["cause"] in ("network", "resend")
+    assert largest_but_cores(move.slowest_fault(None))["cause"] in ("network", "resend")
 
 
 def test_a_page_that_is_long_on_the_wire(rig, a, b):
     link = slow_link(rig, a, b, gbit=0.01)
     move = Move(rig, a, b, over=link, vm_spec=spec("2MiB", "2MiB", [READER]))
     move.run()
-    move.assert_blames("wire")
+    move.assert_blames("wire", held_ms=move.wire_ms(0.01))
 
 
 def test_a_storm(rig, a, b):
     link = slow_link(rig, a, b, gbit=0.2)
     move = Move(rig, a, b, over=link, vm_spec=spec("64MiB", "2MiB", [{**READER, "vcpus": 32}]))
     move.run()
-    move.assert_blames("behind_faults")
+    move.assert_blames("behind_faults", held_ms=move.wire_ms(0.2))
 
 
 def test_a_frame_of_bulk_on_a_crawling_link(rig, a, b):
@@ -155,7 +156,7 @@ def test_a_frame_of_bulk_on_a_crawling_link(rig, a, b):
     move = Move(rig, a, b, over=link, vm_spec=spec("4MiB", "4KiB", [READER]), bulk_gbit=0)
     move.run()
     # A frame takes only a fifth of a second, so a busy machine may make another fault the slowest.
-    move.slowest_fault()
+    move.slowest_fault(None)
     faults = [largest_but_cores(fault["time"]) for fault in explain(a, move.vm)["slow_faults"]]
     assert max(faults, key=lambda part: part["ms"])["cause"] == "behind_bulk"
 

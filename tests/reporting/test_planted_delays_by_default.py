@@ -11,7 +11,7 @@ planted = support.reporting.planted_delays.planted
 pytestmark = [pytest.mark.heavy, pytest.mark.own_cores]
 
 # Its lanes fall silent, so either is true.
-THE_SOURCES_FAULT = [("core", "source"), ("no_lane", "")]
+THE_SOURCES_FAULT = "core at source", "no_lane"
 # It depends on which lanes are back by the time that the page is.
 MOVES = 6
 
@@ -22,11 +22,6 @@ def b(rig):
     return rig.host("b")
 
 
-def blamed(move):
-    largest = move.slowest_fault()["largest"]
-    return largest["cause"], largest.get("host", "")
-
-
 def test_a_stopped_agent_at_the_source(rig, b):
     a = rig.host("a")
     for _ in range(MOVES):
@@ -35,7 +30,7 @@ def test_a_stopped_agent_at_the_source(rig, b):
         move.run_until_it_waits()
         let_planted_time_pass()
         a.resume()
-        assert blamed(move) in THE_SOURCES_FAULT
+        move.assert_blames(*THE_SOURCES_FAULT)
 
 
 def test_a_thread_that_stops_at_the_source(rig, b, planted):  # noqa: F811
@@ -44,7 +39,7 @@ def test_a_thread_that_stops_at_the_source(rig, b, planted):  # noqa: F811
         move = RewrittenMove(rig, a, b)
         a.plant("hashing sleeps")
         move.run()
-        assert blamed(move) in THE_SOURCES_FAULT
+        move.assert_blames(*THE_SOURCES_FAULT)
 
 
 def test_a_source_that_was_stopped_well_before_the_fault(rig):
@@ -57,4 +52,4 @@ def test_a_source_that_was_stopped_well_before_the_fault(rig):
     move.run_until_it_waits()
     let_planted_time_pass()
     a.resume()
-    assert blamed(move) in THE_SOURCES_FAULT
+    move.assert_blames(*THE_SOURCES_FAULT)

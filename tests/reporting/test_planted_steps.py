@@ -1,5 +1,6 @@
 """`pageferry explain` names the step of the blackout that was held up, and why precopy went on."""
 
+import contextlib
 import json
 import signal
 import time
@@ -7,13 +8,14 @@ import time
 import pytest
 from libvirt import Cloud
 from libvirt import Move as VirshMove
-from rig import wait_until
+from rig import shortage, wait_until
 from rig.network import loopback_address
 from support import ENDLESS, assert_moved, is_stopped, move, need_hugetlb, spec
 from support.counting import Counting
 from support.handover.manager import COMPLETED, OFFERED, WANT_VM, attached, steer_until
 from support.libvirt.basics import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, held_at_the_offer
 from support.relay import final_memory, nothing
+from support.reporting.held_steps import assert_covers_the_hold, facts_of, recorded_steps, span_ms
 from support.staging import Staged
 from support.transfer.dirty_log import Precopy, await_hold, logged
 from support.transfer.postcopy_cap import Move, held
@@ -31,22 +33,34 @@ def hold_up(source):
     return held_s
 
 
-def explanations(a, b):
-    """What each host says of the one migration that there has been, once it is over."""
+def completed(a, b):
+    """Returns the id of the one migration that there has been, once it is over."""
     (migration,) = a.migrations()
     assert a.wait(migration.id).outcome == b.wait(migration.id).outcome == "completed"
-    return [json.loads(host.cli("explain", migration.id, "--json").stdout) for host in (a, b)]
+    return migration.id
+
+
+def explanations(a, b):
+    return [json.loads(host.cli("explain", completed(a, b), "--json").stdout) for host in (a, b)]
 
 
 def assert_blames(step, a, b, held_s=DELAY_S):
     """Returns the milliseconds of each step."""
-    for told in explanations(a, b):
-        blackout = told["blackout"]
-        assert blackout["largest"]["cause"] == step, blackout
-        assert blackout["largest"]["ms"] >= (held_s - 0.1 * DELAY_S) * 1000
-        assert blackout["explained"] >= 0.9
-        assert step in [v["cause"] for v in told["verdicts"] if v["topic"] == "blackout"]
-    return {part["cause"]: part["ms"] for part in blackout["parts"]}
+    here, there = (
+        assert_covers_the_hold(host, completed(a, b), step, held_s * 1000) for host in (a, b)
+    )
+    assert here.keys() - {"unexplained"} == there.keys() - {"unexplained"}
+    return there
+
+
+@contextlib.contextmanager
+def stopped_until_commanded(vmm, host):
+    """Stops a VMM, and ends once its agent has sent it a command. The VMM stays stopped."""
+    vmm.signal(signal.SIGSTOP)
+    wait_until(lambda: is_stopped(vmm), "the VMM to stop")
+    before = shortage.unread_bytes(vmm, host.vmm_socket)[0]
+    yield
+    wait_until(lambda: shortage.unread_bytes(vmm, host.vmm_socket)[0] > before, "the command")
 
 
 def decisions(a, b):
@@ -68,10 +82,15 @@ def test_a_slow_callback_of_the_vmm(rig, a, b, callback):
     leaving.ask("start")
     a.migrate(vm.name, b)
     assert_moved(vm, a, b, leaving, arriving)
-    steps = assert_blames(f"vmm_{callback}", a, b)
-    # The steps leave out nothing of what the guest saw.
-    seen_ms = (arriving.wait("resumed")["at_ns"] - leaving.wait("paused")["at_ns"]) / 1e6
-    assert sum(steps.values()) - steps.get("unexplained", 0) >= 0.9 * seen_ms
+    assert_blames(f"vmm_{callback}", a, b)
+    # The steps leave out nothing of what the guests saw: each host's steps span its guest's events.
+    steps = recorded_steps(facts_of(a, completed(a, b)))
+    for guest, first, last, from_step, until_step in (
+        (leaving, "paused", "saved", "vmm_pause", "vmm_save"),
+        (arriving, "loaded", "resumed", "vmm_load", "vmm_resume"),
+    ):
+        seen_ns = guest.wait(last)["at_ns"] - guest.wait(first)["began_ns"]
+        assert span_ms(steps[from_step], steps[until_step]) >= seen_ns / 1e6
 
 
 def test_a_vmm_that_is_slow_to_hand_in_its_last_log(rig, a, b, relay):
@@ -88,25 +107,21 @@ def test_a_vmm_that_is_slow_to_hand_in_its_last_log(rig, a, b, relay):
 def test_a_pause_that_waits_behind_an_earlier_command(rig, a, b, relay):
     move = Precopy(rig, a, b, relay, logged())
     await_hold(move.leaving, "collect")
-    move.switch_over()
-    a.wait(move.vm.name, lambda migration: migration.phase == "handover")
+    with stopped_until_commanded(move.leaving.process, a):
+        move.switch_over()
+    move.leaving.process.signal(signal.SIGCONT)
     held_s = hold_up(a)
     move.leaving.release()
     move.assert_moves()
     assert_blames("pause_queued", a, b, held_s)
 
 
-@pytest.mark.parametrize(
-    "point, phase, step",
-    [("state", "handover", "load_queued"), ("given-up", "postcopy", "resume_queued")],
-)
-def test_a_destinations_vmm_that_does_not_run(rig, a, b, point, phase, step):
+@pytest.mark.parametrize("point, step", [("state", "load_queued"), ("given-up", "resume_queued")])
+def test_a_destinations_vmm_that_does_not_run(rig, a, b, point, step):
     with Staged(rig, a, b) as staged:
         vmm = staged.reach(point).arriving.process
-        vmm.signal(signal.SIGSTOP)
-        wait_until(lambda: is_stopped(vmm), "the VMM to stop")
-        staged.go_on()
-        b.wait(staged.id, lambda migration: migration.phase == phase)
+        with stopped_until_commanded(vmm, b):
+            staged.go_on()
         held_s = hold_up(a)
         vmm.signal(signal.SIGCONT)
         staged.assert_moves()
@@ -143,6 +158,12 @@ def test_a_pause_that_waits_for_the_rest_of_memory(rig, a, b, relay):
     relay.hold(final_memory)
     a.migrate(vm.name, relay)
     arriving.wait("loaded")
+
+    def waits_only_for_memory():
+        steps = recorded_steps(facts_of(a, vm.name))
+        return "rest_of_memory" in steps and not steps["last_scan"].unfinished
+
+    wait_until(waits_only_for_memory, "the handover to wait for memory")
     held_s = hold_up(a)
     relay.hold(nothing)
     assert_moved(vm, a, b, leaving, arriving)
@@ -168,13 +189,11 @@ def test_a_qemu_that_does_not_run(rig, a, b, qemu):
     vm.await_counting()
     a.migrate("db1", b, ENDLESS)
     a.wait("db1", lambda migration: migration.passes > 1)
-    arriving.process.signal(signal.SIGSTOP)
-    wait_until(lambda: is_stopped(arriving.process), "QEMU to stop")
-    a.switch_over("db1")
-    b.wait("db1", lambda migration: migration.phase == "handover")
+    with stopped_until_commanded(arriving.process, b):
+        a.switch_over("db1")
     time.sleep(2 * DELAY_S)
     arriving.process.signal(signal.SIGCONT)
-    steps = assert_blames("load_queued", a, b)
+    steps = assert_blames("load_queued", a, b, 2 * DELAY_S)
     assert {"vmm_prepare", "vmm_pause", "vmm_save", "vmm_load", "vmm_resume"} <= steps.keys()
     assert {"source_disk_check", "fence_mark", "destination_disk_check"} <= steps.keys()
 
@@ -195,7 +214,8 @@ def test_a_libvirtd_that_is_slow_to_let_qemu_save(rig):
     time.sleep(4 * DELAY_S)
     alpha.signal_libvirtd(signal.SIGCONT)
     move.succeed()
-    assert "taking_disks" in assert_blames("source_manager", alpha.agent, beta.agent)
+    # QEMU shows that state a moment before the step begins.
+    assert "taking_disks" in assert_blames("source_manager", alpha.agent, beta.agent, 3 * DELAY_S)
 
 
 @pytest.mark.heavy
@@ -206,7 +226,7 @@ def test_a_libvirtd_that_is_slow_to_claim(rig):
     time.sleep(4 * DELAY_S)
     beta.signal_libvirtd(signal.SIGCONT)
     move.succeed()
-    assert_blames("manager", alpha.agent, beta.agent)
+    assert_blames("manager", alpha.agent, beta.agent, 4 * DELAY_S)
 
 
 def test_a_log_that_breaks(rig, a, b, relay):

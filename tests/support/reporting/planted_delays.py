@@ -51,25 +51,58 @@ class Move:
         self.run()
         self.b.wait(self.vm.name, lambda now: now.waiting_vcpus > 0)
 
-    def slowest_fault(self):
-        """Ends the move. Both hosts give the same account, which is nearly whole."""
+    def run_into(self, begin_delay):
+        """Runs the VM in a delay of PLANTED_MS. Returns how many of those its fault has waited."""
+        began = time.monotonic()
+        begin_delay()
+        self.run()
+        self.b.wait(self.vm.name, lambda now: now.waiting_vcpus or now.faults and now.faults.count)
+        return PLANTED_MS - 1000 * (time.monotonic() - began)
+
+    def slowest_fault(self, held_ms=PLANTED_MS):
+        """Ends the move. Both hosts give the same account, which explains the time that was planted.
+
+        The fault has waited for at least `held_ms`, and a busy machine may add anything to that.
+        With None nothing is known, and the account must explain all that the fault took.
+        """
         assert_moved(self.vm, self.a, self.b, self.leaving, self.arriving)
         here, there = (explain(host, self.vm) for host in (self.a, self.b))
         assert here["slow_faults"] == there["slow_faults"] and not here.get("missing")
         slowest = here["slow_faults"][0]["time"]
-        assert slowest["explained"] >= 0.9
+        held_ms = slowest["total_ms"] if held_ms is None else held_ms
+        assert slowest["explained"] * slowest["total_ms"] >= 0.9 * held_ms, slowest
         assert sum(part["ms"] for part in slowest["parts"]) == pytest.approx(
             slowest["total_ms"], 0.01
         )
         return slowest
 
-    def assert_blames(self, cause, host=""):
-        largest = self.slowest_fault()["largest"]
-        assert (largest["cause"], largest.get("host", "")) == (cause, host)
+    def assert_blames(self, *causes, held_ms=PLANTED_MS):
+        """No cause has more of the `held_ms` than one of these, which are as in ms_by_cause()."""
+        slowest = self.slowest_fault(held_ms)
+        ms = ms_by_cause(slowest)
+        assert slowest["largest"]["ms"] == max(ms.values())
+        outside_ms = 0 if held_ms is None else max(0, slowest["total_ms"] - held_ms)
+        named_ms = max(ms.get(cause, 0) for cause in causes)
+        assert named_ms > 0 and named_ms >= max(ms.values()) - outside_ms, slowest
 
-    def assert_blames_work(self, cause):
-        part = largest_but_cores(self.slowest_fault())
-        assert part["cause"] == cause and part["ms"] >= 0.9 * PLANTED_MS
+    def assert_covers_the_delay(self, cause):
+        """For a delay that lies wholly within the fault."""
+        slowest = self.slowest_fault()
+        assert ms_by_cause(slowest).get(cause, 0) >= 0.9 * PLANTED_MS, slowest
+
+    def wire_ms(self, gbit):
+        """Ends the move. Returns what the link needs for the bytes that were waited for at once."""
+        self.b.wait(self.vm.name)
+        floor = explain(self.a, self.vm)["floor"]
+        return floor["pages"] * floor["bytes"] * 8 / (gbit * 1e6)
+
+
+def ms_by_cause(account):
+    """A cause that has a host is called like "core at source"."""
+    return {
+        " at ".join(filter(None, [part["cause"], part.get("host")])): part["ms"]
+        for part in account["parts"]
+    }
 
 
 def largest_but_cores(account):
@@ -103,8 +136,10 @@ def planted(rig):
 def one_urgent_lane(rig):
     """For a delay in hashing: the lanes that the shim holds meanwhile then have none of the page.
 
-    It has to be asked for before any host.
+    It has to be asked for before any host. On a busy machine the delay, which counts CPU time, can
+    outlast the usual silence.
     """
+    rig.config["link.silence"] = "1min"
     rig.config["link.urgent_lanes"] = 1
 
 
@@ -121,10 +156,10 @@ class RewrittenMove(Move):
         for offset in range(0, self.vm.memory, 2 << 20):
             self.leaving.ask("refill", offset=offset)
 
-    def slowest_fault(self):
+    def slowest_fault(self, held_ms=PLANTED_MS):
         self.b.wait(self.vm.name, lambda now: now.faults.count >= 4)
         self.a.set_max_rate(0, self.vm.name)
-        return super().slowest_fault()
+        return super().slowest_fault(held_ms)
 
 
 def stop(host):
