@@ -19,7 +19,7 @@ from rig.units import MiB
 from storm import board, report
 from storm.guest import Storm
 from storm.load import load_of
-from support import ROOT
+from support import ROOT, is_stopped
 
 SCENARIOS = ROOT / "lab/scenarios"
 MEMORY = 64 * MiB
@@ -78,7 +78,10 @@ def test_the_operations_that_fall_due_while_vcpus_are_held_up_are_late(boot):
     guest, _ = boot()
     guest.run()
     guest.watch()
+    # A vCPU's operations fall due only once it has begun them.
+    wait_until(lambda: min(operations(guest)[:2]) > 0, "the writers")
     os.kill(guest.pid, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(guest), "QEMU to stop")
     time.sleep(0.5)
     os.kill(guest.pid, signal.SIGCONT)
     late_s = guest.finish().late_s
@@ -168,7 +171,8 @@ def test_the_benchmark_moves_a_small_guest_by_postcopy_and_every_read_is_right(
     for group in content["vms"][0]["groups"]:
         group["ops_per_s"] = 200
     (tmp_path / "load.json").write_text(json.dumps(content))
-    command = [sys.executable, "-m", "storm", tmp_path / "load.json", "--mover", mover, "--runs=1"]
+    command = [sys.executable, "-m", "support.lab.gated_storm", tmp_path / "load.json"]
+    command += ["--mover", mover, "--runs=1"]
     command += ["--memory=64MiB", "--vcpus=7", "--downtime-ms=1", "--seed=1", "--disks=2"]
     command += [f"--set={key}={json.dumps(value)}" for key, value in PATIENCE.items()]
     command += ["--report", tmp_path / "report.json", "--keep-logs", tmp_path]
