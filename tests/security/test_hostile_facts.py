@@ -25,7 +25,8 @@ POSTCOPY, MOVED, FAILED = 1, 3, 6
 ODD_NAME = "my domain"  # Such a domain goes by its UUID.
 ITS_UUID = str(uuid.UUID(int=777))
 
-# Attaches the VMs that it is given, and then passes each line of its input on as facts.
+# Attaches the VMs that it is given, and then passes each line of its input on as facts. For an empty
+# line, it says how many of its calls the agent has hung up on unread.
 VMM = """
 import contextlib, fcntl, os, socket, sys, types
 from fake_vmm import FakeVmm
@@ -37,11 +38,22 @@ if pid_file:
 os.setgroups([]), os.setgid(user), os.setuid(user)
 assert all(vmm.attach(types.SimpleNamespace(vmm_socket="vmm.sock")) for vmm in vmms)
 print(flush=True)
+def is_unread(call):
+    try:
+        return bool(call.recv(1))
+    except ConnectionResetError:
+        return True
+kept = []
 for line in sys.stdin:
+    if not line.strip():
+        print(sum(map(is_unread, kept)), flush=True)
+        continue
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as call:
         call.connect("vmm.sock.facts")
         with contextlib.suppress(ConnectionError):  # A stranger is hung up on unread.
             call.send(line.encode())
+        if line.startswith("["):
+            kept.append(call.dup())
     print(flush=True)
 """
 
@@ -53,6 +65,11 @@ class Teller:
     def send(self, packet):
         print(packet, file=self._process.stdin, flush=True)
         assert self._process.stdout.readline()
+
+    def unread_floods(self):
+        """Of the packets that began with a bracket. It waits for the agent to hang up on them."""
+        print(file=self._process.stdin, flush=True)
+        return int(self._process.stdout.readline())
 
     def tell(self, vm, ids, stage=FAILED, text="somewhere"):
         """Tells of moves by QEMU's own migration, and returns once the agent has read that."""
@@ -122,19 +139,15 @@ def outcome_after_a_shutdown(rig, host, move):
 
 @pytest.mark.parametrize("domain", [None, "mine"])
 def test_an_answer_does_not_wait_for_a_flood_of_facts_to_be_parsed(a, domain):
-    def work_before_an_answer(letter):
-        with vmm(a, LIAR, domain) as liar:
-            a.pause()
-            wait_until(lambda: is_stopped(a.process), "the agent to stop")
-            for _ in range(400):
-                liar.send(letter * 130_000)
-            before = a.cpu_seconds()
-            a.resume()
-            a.vms()
-            return a.cpu_seconds() - before
-
-    refused_at_once, nested = work_before_an_answer("]"), work_before_an_answer("[")
-    assert nested < 2 * refused_at_once + 0.2
+    """Only a QEMU's latest call is read. FactsListening.BoundsAllThatIsTold bounds that parse."""
+    with vmm(a, LIAR, domain) as liar:
+        a.pause()
+        wait_until(lambda: is_stopped(a.process), "the agent to stop")
+        for _ in range(400):
+            liar.send("[" * 130_000)
+        a.resume()
+        a.vms()
+        assert liar.unread_floods() == (399 if domain else 400)
 
 
 def test_a_qemu_cannot_say_that_another_vm_has_moved(rig, a, b):

@@ -6,6 +6,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import select
 import signal
 import socket
@@ -323,18 +324,33 @@ def keep_locked(rig, file):
     return zeroing
 
 
-def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else(rig, a, huge_file):
+def host_with_a_mapping_gate(rig):
+    """Its agent writes to the gate when it maps huge pages, and goes on once the gate is gone."""
+    (gate := rig.directory / "gate").touch()
+    host = rig.host("a", start=False)
+    host.agent_wrapper = preloading(rig, "late_mapping.c", MAPPING_GATE=gate)
+    host.start()
+    return host, gate
+
+
+def looks_at_a_lock(host):
+    with contextlib.suppress(OSError):
+        children = procfs.children(host.process.pid)
+        return any(Path(f"/proc/{pid}/comm").read_text() == "pageferry-punch\n" for pid in children)
+
+
+def test_a_vmm_that_keeps_its_huge_pages_locked_as_it_attaches_stops_nobody_else(rig, huge_file):
+    """The other VMM gets in while the tenant still has its lock, and still waits for its answer."""
+    a, gate = host_with_a_mapping_gate(rig)
     zeroing = keep_locked(rig, huge_file)
-    with offer_huge_pages(a, huge_file):
-        time.sleep(0.5)
-        began = time.monotonic()
-        (letting_go := threading.Timer(6, zeroing.kill)).start()
+    with offer_huge_pages(a, huge_file) as tenant:
+        wait_until(lambda: gate.read_text() or looks_at_a_lock(a), "the agent to come to that file")
+        assert not gate.read_text(), "it maps the file, and so waits with its address space locked"
         assert FakeVmm(bytes(MiB)).attach(a)
-        waited = time.monotonic() - began
-        letting_go.cancel()
+        assert zeroing.alive and not select.select([tenant], [], [], 0)[0] and not gate.read_text()
+        gate.unlink()
         zeroing.kill()
         wait_until(lambda: "tenant" in a.vms(), "the tenant to get in once it has let go")
-    assert waited < 5, "the queue for that lock takes some 15 s"
 
 
 def waits_behind_a_mapping(host, size):
@@ -347,10 +363,7 @@ def waits_behind_a_mapping(host, size):
 
 @known_issue("mmap() takes the file's lock with our own locked")
 def test_a_vmm_that_locks_its_huge_pages_just_as_they_are_mapped_stops_nobody_else(rig, huge_file):
-    (gate := rig.directory / "gate").touch()
-    a = rig.host("a", start=False)
-    a.agent_wrapper = preloading(rig, "late_mapping.c", MAPPING_GATE=gate)
-    a.start()
+    a, gate = host_with_a_mapping_gate(rig)
     with offer_huge_pages(a, huge_file):
         wait_until(gate.read_text, "the agent to be mapping")
         zeroing = keep_locked(rig, huge_file)
@@ -436,43 +449,29 @@ def test_a_vmm_that_flips_bits_in_its_ledger_cannot_crash_the_agent(rig, a, b):
         wait_until(lambda: not a.vms() and not b.vms(), "the VMMs to go")
 
 
-# Each mapping makes a punch take longer, and a touch of the hole waits for all of it.
+# Each mapping makes a punch take longer, and a touch of the hole waits for all of it. This and the
+# next program print the errno of each try, or 0, though only one in 10,000 of the refused punches.
 PUNCHER = r"""
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 int main(void) {
-  int ledger = 0;
+  int ledger = 0, punch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
   struct stat file;
   if (fstat(ledger, &file) != 0 || (fcntl(ledger, F_GETFL) & O_ACCMODE) != O_RDWR) return 1;
   for (int i = 0; i < 60000; ++i) mmap(0, file.st_size, PROT_READ, MAP_SHARED, ledger, 0);
-  puts("ready"), fflush(stdout);
-  for (;;) fallocate(ledger, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 4096, file.st_size);
+  for (unsigned tries = 0;; ++tries) {
+    int error = fallocate(ledger, punch, 4096, file.st_size) == 0 ? 0 : errno;
+    if (error != EPERM || tries % 10000 == 0) printf("%d\n", error), fflush(stdout);
+  }
 }
 """
 
-
-@pytest.mark.own_cores
-def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, a, b):
-    puncher, log = rig.directory / "puncher", rig.directory / "puncher.log"
-    subprocess.run(["cc", "-o", puncher, "-xc", "-"], input=PUNCHER, text=True, check=True)
-    tenant = rig.vm(spec("256MiB", "4KiB"))
-    leaving, _ = tenant.boot(a), tenant.expect(b)
-    a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
-    set_upon_ledger(rig, puncher, leaving)
-    wait_until(lambda: "ready" in log.read_text(), "the mappings")
-
-    reader = dict(vcpus=1, record="4KiB", ops_per_s=200, phase="after_switchover")
-    vm = rig.vm(spec("256MiB", "4KiB", [reader]))
-    _, arriving = vm.boot(a), vm.expect(b)
-    a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
-    arriving.wait("resumed")
-    assert b.wait(vm.name, lambda now: now.faults and now.faults.count > 200).faults.p99_ms < 5
-
-
 COLLAPSER = r"""
+#include <errno.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -480,32 +479,63 @@ enum { kHuge = 2 << 20, kCollapse = 25 };
 int main(void) {
   for (int i = 0; i < 60000; ++i) mmap(0, kHuge, PROT_READ, MAP_SHARED, 0, 0);
   volatile char* last = mmap((void*)0x100000000000, kHuge, 3, MAP_SHARED | MAP_FIXED, 0, 0);
-  puts("ready"), fflush(stdout);
   for (;; usleep(100000)) {
     for (int at = 0; at < kHuge; at += 4096) last[at];
-    madvise((void*)last, kHuge, kCollapse);
+    printf("%d\n", madvise((void*)last, kHuge, kCollapse) == 0 ? 0 : errno), fflush(stdout);
   }
 }
 """
 
 
-@pytest.mark.own_cores
-def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
-    collapser = rig.directory / "collapser"
-    subprocess.run(["cc", "-o", collapser, "-xc", "-"], input=COLLAPSER, text=True, check=True)
+def mapped_ledger_pages(host):
+    smaps = Path(f"/proc/{host.process.pid}/smaps").read_text()
+    sizes = re.findall(r"pageferry-ledger.*?^Rss: +(\d+) kB", smaps, re.DOTALL | re.MULTILINE)
+    return sum(map(int, sizes)) // 4
+
+
+def assert_delays_no_other_vms_faults(rig, a, b, source, refusal, may_unmap=0):
+    """The agent can wait for the tenant only in a fault on a page of the ledger that it has lost.
+
+    So the kernel must refuse every try, and take from the agent no more than `may_unmap` pages.
+    """
+    program = rig.directory / "attacker"
+    subprocess.run(["cc", "-o", program, "-xc", "-"], input=source, text=True, check=True)
     tenant = rig.vm(spec("256MiB", "4KiB"))
     leaving, _ = tenant.boot(a), tenant.expect(b)
     a.migrate(tenant.name, b, precopy_passes=ENDLESS * 1000, max_rate_gbit=0.2)
+    a.wait(tenant.name, lambda now: now.transferred_bytes > MiB)
+
+    def tries():
+        assert attacker.alive
+        return attacker.log.read_text().split("\n")[:-1]
+
+    a.pause()  # Or it would map the lost pages again before they are counted.
+    wait_until(lambda: is_stopped(a.process), "the agent to stop")
+    had_pages = mapped_ledger_pages(a)
+    attacker = set_upon_ledger(rig, program, leaving)
+    wait_until(lambda: len(tries()) >= 3, "a few tries")
+    lost_pages = had_pages - mapped_ledger_pages(a)
+    a.resume()
+    assert had_pages > may_unmap and lost_pages <= may_unmap
+
     reader = dict(vcpus=1, record="4KiB", ops_per_s=200, phase="after_switchover")
     vm = rig.vm(spec("256MiB", "4KiB", [reader]))
     _, arriving = vm.boot(a), vm.expect(b)
     a.migrate(vm.name, b, precopy_passes=0, max_rate_gbit=0.001)
     arriving.wait("resumed")
-    collapsing = set_upon_ledger(rig, collapser, leaving)
-    wait_until(lambda: "ready" in collapsing.log.read_text(), "the mappings")
-    time.sleep(15)
-    collapsing.kill()
-    assert b.status(vm.name).faults.max_ms < 500
+    enough = len(tries()) + 30
+    b.wait(vm.name, lambda now: now.faults and now.faults.count > 200)
+    wait_until(lambda: len(tries()) >= enough, "more tries")
+    assert set(tries()) == {str(refusal)}
+
+
+def test_a_vmm_that_punches_holes_in_its_ledger_delays_no_other_vms_faults(rig, a, b):
+    assert_delays_no_other_vms_faults(rig, a, b, PUNCHER, errno.EPERM)
+
+
+def test_a_vmm_that_collapses_its_ledger_delays_no_other_vms_faults(rig, a, b):
+    """The kernel unmaps the first page before it sees that a pipe holds that page."""
+    assert_delays_no_other_vms_faults(rig, a, b, COLLAPSER, errno.EAGAIN, may_unmap=1)
 
 
 COLLAPSES_ONCE = r"""
