@@ -1,11 +1,11 @@
 add_library(sim OBJECT
-  arriving_vm.cc blocks.cc connection.cc fiber.cc guest.cc host.cc host_evidence.cc leaving_vm.cc main.cc manager.cc migration.cc
+  arriving_vm.cc blocks.cc connection.cc fiber.cc guest.cc host.cc host_evidence.cc leaving_vm.cc manager.cc migration.cc
   mishaps.cc network.cc pace.cc plan.cc real_deltas.cc run.cc scenario.cc stores.cc tenants.cc threads.cc timeline.cc vcpus.cc vmm.cc
   vmm_lending.cc vmm_memory.cc
   ${PROJECT_SOURCE_DIR}/src/vmm/library/vm_state.cc)
 target_link_libraries(sim PUBLIC pf_boot_rule pf_delta pf_driver pf_guest CLI11::CLI11)
 
-add_executable(pageferry-sim)
+add_executable(pageferry-sim main.cc)
 target_link_libraries(pageferry-sim PRIVATE sim)
 
 # The seeds are fixed. `./dev soak` draws fresh ones.
@@ -35,5 +35,8 @@ else()
   endforeach()
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
   set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.
+  add_executable(sim_limits_test limits_test.cc)
+  target_link_libraries(sim_limits_test PRIVATE sim GTest::gmock_main)
+  add_test(NAME sim_limits COMMAND sim_limits_test)
   include(planted_bugs.cmake)
 endif()

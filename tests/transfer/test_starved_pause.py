@@ -12,8 +12,8 @@ SCANNERS = dict(vcpus=16, record="4KiB", write_fraction=0, phase="after_switchov
 @pytest.mark.parametrize("faults", [True, False], ids=["storm", "control"])
 @pytest.mark.parametrize("load_faults", [False, True], ids=["plain", "load_faults"])
 def test_the_pause_of_a_managed_vm_does_not_wait_for_anothers_postcopy(rig, faults, load_faults):
-    """The link has 500 Mbit, the timeout is the default, and no fault is injected."""
-    a = rig.host("a", {"link.rate": "500Mbit", "migration.pause_timeout": "5s"})
+    """The limit of 3 s for this pause is on virtual time, in lab/sim/limits_test.cc."""
+    a = rig.host("a", {"link.rate": "500Mbit"})
     address = loopback_address()
     b = rig.host(address)
     link = rig.link(b, gbit=0.5, listen=address)
@@ -41,5 +41,6 @@ def test_the_pause_of_a_managed_vm_does_not_wait_for_anothers_postcopy(rig, faul
 
     paused = leaving.wait("paused")
     (event,) = wait_until(lambda: [e for e in verdict() if e["at_ns"] > paused["at_ns"]], "news")
-    seconds = (event["at_ns"] - paused["at_ns"]) / 1e9
-    assert event["phase"] == "offered" and seconds < 3, f"after {seconds:.1f} s: {event}"
+    assert event["phase"] == "offered", event
+    # A pause that waited for the storm would have ended only with the storm's last pages.
+    assert b.status(other.name).remaining_bytes > vm.memory
