@@ -101,9 +101,10 @@ std::optional<double> length_of(const v1::Migration& m, double in_sure_steps_ms)
 }
 
 // Status can count this much that is no step's. It takes word of the stop to have travelled for
-// half a round trip, and it ends when the agent hears of the resume.
+// half of the round trip that was known then, and it ends when the agent hears of the resume.
 double surplus_ms(const v1::Facts& facts, const v1::CriticalPath& path) {
-  double ms = to_ms(facts.source().round_trip_ns() / 2);
+  const v1::SourceFacts& source = facts.source();
+  double ms = to_ms(std::max(source.round_trip_ns(), source.round_trip_at_pause_ns()) / 2);
   for (const Step& step : path.recorded()) {
     if (step.kind() == Step::KIND_RESUME_COMMAND && step.until_ns() > path.length_ns())
       ms += to_ms(step.until_ns() - path.length_ns());
