@@ -125,6 +125,15 @@ def send_as(process, path, packet):
     _on_connection(process, path, lambda copy: copy.send(packet))
 
 
+def all_unread_bytes(process):
+    """What waits for the process to read it, on all its sockets together."""
+    total = 0
+    for copy in _sockets(process):
+        with contextlib.suppress(OSError):  # One that listens has no such count.
+            total += int.from_bytes(fcntl.ioctl(copy, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return total
+
+
 def unread_bytes(process, path):
     """Of that connection: what waits for the process to read it, and what waits for its peer."""
     counts = []

@@ -79,8 +79,16 @@ def test_vms_are_dealt_out_among_sources_and_queries_held_up_by_one_are_late(ben
     assert logs == {"vm0-on-source", "vm1-on-source1", "vm2-on-source"}
     report = report_of(runner)
     late = [verdict["value"] for verdict in report["limits"]]
-    assert min(late) >= 0.3
-    assert max(late) == report["vms"][0]["late_s"] < report["vms"][0]["total_s"] + 1.5
+    # Whatever the runner was late in stopping the agent, memory went on arriving.
+    assert min(late) >= 0.3 - report["events"][0]["late_max_ms"] / 1000
+    vm = report["vms"][0]
+    assert max(late) == vm["late_s"]
+    # Only what fell due from the move's start on is late, and it counts at its group's own rate.
+    late_ops = [vm["groups"][name]["late_ops"] for name in ("a.b-c", "group1")]
+    assert late == pytest.approx([late_ops[0] / 4000, late_ops[1] / 20])
+    assert sum(late_ops) <= sum(
+        vm["ops"][phase]["due"] for phase in ("precopy", "postcopy", "after")
+    )
     assert 0 < report["link"]["mover_gbit"] <= 0.5
 
 

@@ -137,7 +137,8 @@ def test_the_benchmark_reports_and_draws_each_mover(kvm, tmp_path, mover):
     assert medians["link_gb"] > 0.048
     # Holes stay holes on both hosts.
     assert all(0.045 < medians[f"{host}_gib"] < 0.2 for host in ("source", "destination"))
-    # The guest has felt the pause that QEMU reports.
+    # The guest has felt the pause that QEMU reports, whose two events lie within the guest's stall.
+    # Its clock misses a part of that and sees the rest, and `slowest_ms` is at least the larger.
     assert medians["slowest_ms"] > 0.5 * medians["blackout_ms"] > 0
     assert f"thin: {mover}" in (tmp_path / "report.svg").read_text()
 

@@ -248,7 +248,9 @@ def test_the_status_counts_as_blackout_only_what_follows_the_guests_stop(cloud, 
     vcpus = VcpuLog(domain)
     migration = moved(domain, *hosts).by_pageferry()
     began = migration.started_unix_ms / 1e3 + migration.precopy_s
-    assert began > vcpus.changes()[-2].time - 0.02
+    # QEMU's trace is written before the adapter's stamp. But the start is cut to whole
+    # milliseconds, and the wall clock may be slewed by 500 ppm.
+    assert began > vcpus.changes()[-2].time - 0.001 - 500e-6 * migration.precopy_s
 
 
 @pytest.mark.parametrize("odd", ["1", "db+1"])

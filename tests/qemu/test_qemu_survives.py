@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from libvirt import Cloud, LoadedDomain, Move
 from libvirt.domain import EMULATOR
-from rig import RigError, wait_until
+from rig import RigError, shortage, wait_until
 from rig.units import MiB
 from support.counting import Counting
 from support.qemu.survives import BARE
@@ -113,11 +113,11 @@ def test_a_domain_that_arrives_natively_needs_no_new_thread(rig):
     assert states == (None, "running (migrated)"), (move.said(), beta.domain_log("db1")[-400:])
 
 
-GO, REPORTS = 0x2000, 0x2004
-# Waits for GO, and then reports the status of CPU 0 to ACPI for ever, and counts in REPORTS. QEMU
-# makes an event of each.
-REPORT_FOR_EVER = bytes.fromhex(
-    "803e002000 74f9  ba00af 6631c0 66ef 66ef b205 b002 ee b208 66ef 66ff060420 ebf7"
+ALLOWED, REPORTS = 0x2000, 0x2004
+# Reports the status of CPU 0 to ACPI for as long as it has made fewer than ALLOWED, and counts in
+# REPORTS. QEMU makes an event of each.
+REPORT_AS_ALLOWED = bytes.fromhex(
+    "ba00af 6631c0 66ef 66ef b205 b002 ee b208  668b1e0420 663b1e0020 73f4  66ef 66ff060420 ebeb"
 )
 
 
@@ -127,11 +127,14 @@ def own_memory(vm):
 
 
 def test_a_guests_events_do_not_pile_up_in_its_qemu(rig, a, qemu):
-    """Each would keep some 180 bytes."""
-    vm = Counting(rig, a, qemu, first=REPORT_FOR_EVER)
+    """Each would keep some 180 bytes. They come in batches, so a slow reader leaves no backlog."""
+    vm = Counting(rig, a, qemu, first=REPORT_AS_ALLOWED)
     wait_until(lambda: vm.status() == "running", "the VM to run")
     vm.monitor.close()
     before = own_memory(vm)
-    os.pwrite(vm.memory.fileno(), b"\1", GO)
-    wait_until(lambda: int.from_bytes(vm.read(REPORTS, 4), "little") > 200_000, "the reports")
+    for allowed in range(20_000, 200_001, 20_000):
+        count = allowed.to_bytes(4, "little")
+        os.pwrite(vm.memory.fileno(), count, ALLOWED)
+        wait_until(lambda: vm.read(REPORTS, 4) == count, "the reports")
+        wait_until(lambda: not shortage.all_unread_bytes(vm.process), "the events to be read")
     assert own_memory(vm) - before < 16 * MiB

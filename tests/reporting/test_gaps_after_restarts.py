@@ -80,6 +80,8 @@ def test_a_cancel_that_outlasts_the_sources_agent_frees_the_destination(rig, a, 
 def test_a_blackout_does_not_count_the_time_that_a_vm_ran_without_its_agent(rig, a, b, dies):
     away_s = 4
     with Staged(rig, a, b) as move:
+        move.reach("precopy")
+        before_the_pause = time.monotonic()
         move.reach("loaded")
         if dies == "before it":
             stall(move.leaving)
@@ -93,11 +95,10 @@ def test_a_blackout_does_not_count_the_time_that_a_vm_ran_without_its_agent(rig,
         a.kill()
         move.leaving.process.signal(signal.SIGCONT)
         move.leaving.wait("resumed")
+        at_most_ms = 1000 * (time.monotonic() - before_the_pause)
         time.sleep(away_s)
         a.start()
-        paused, resumed = (move.leaving.events(event)[0] for event in ("paused", "resumed"))
-        true_ms = (resumed["at_ns"] - paused["at_ns"]) / 1e6
-        assert a.wait(move.id).blackout_ms < true_ms + away_s * 1000 / 2
+        assert a.wait(move.id).blackout_ms <= at_most_ms
 
 
 @pytest.mark.parametrize("restarts", [1, 2])

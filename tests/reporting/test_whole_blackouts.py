@@ -66,7 +66,8 @@ def test_status_and_explain_give_a_qemu_one_blackout_on_both_hosts(rig, a, b):
         steps = {part["cause"]: part["ms"] for part in blackout["parts"]}
         assert steps.pop("vmm_prepare") > 0
         assert blackout["total_ms"] == pytest.approx(figure) == sum(steps.values())
-    assert figures[0] == pytest.approx(figures[1], abs=20)
+    # The destination tells the source its figure, so no two clocks are compared.
+    assert figures[0] == pytest.approx(figures[1], abs=0.001)
 
 
 @pytest.mark.parametrize("slow", ["cancel", "resume"])

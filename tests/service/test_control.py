@@ -1,5 +1,6 @@
 """The CLI and the gRPC API."""
 
+import contextlib
 import json
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import threading
 
 import pytest
 from rig import wait_until
+from rig.api import ApiError
 from rig.process import JsonProcess
 from support import AWAITS_VMMS, ENDLESS, QUERIES, REWRITER, assert_moved, slow_link, spec
 
@@ -60,17 +62,32 @@ def test_ctrl_c_stops_the_watch_and_not_the_migration(rig, a, b):
 def test_progress_never_runs_backwards_though_memory_gets_dirty_again(rig, a, b):
     link = slow_link(rig, a, b, gbit=0.5)
     vm = rig.vm(spec("32MiB", groups=[QUERIES, REWRITER]))
-    vm.boot(a), vm.expect(b)
-    a.migrate(vm.name, link, precopy_passes=2)
-    updates = list(a.watch(vm.name))
+    leaving, _ = vm.boot(a), vm.expect(b)
+    leaving.hold("pause")
+    a.migrate(vm.name, link, precopy_passes=2, max_rate_gbit=0.005)
+    watch, updates = a.watch(vm.name), []
+
+    def watch_until(condition):
+        while not (updates and condition(updates[-1])):
+            updates.append(next(watch))
+
+    # A cap keeps precopy going until it has been sampled, and postcopy until there is a fault.
+    watch_until(lambda now: 0 < now.progress < 1 and now.rate_gbit > 0 and now.time_left_s > 0)
+    a.set_max_rate(0, vm.name)
+    watch_until(lambda now: now.phase != "precopy")
+    leaving.wait("held")
+    a.set_max_rate(0.005, vm.name)
+    leaving.release()
+    watch_until(lambda now: now.faults and now.faults.count > 0)
+    with contextlib.suppress(ApiError):  # Faults alone may have ended it.
+        a.set_max_rate(0, vm.name)
+    updates += watch
 
     for figure in ("progress", "passes", "transferred_bytes", "total_s"):
         values = [getattr(update, figure) for update in updates]
         assert values == sorted(values), figure
     phases = [update.phase for update in updates]
     assert phases == sorted(phases, key=PHASES.index)
-    assert any(0 < update.progress < 1 and update.rate_gbit > 0 for update in updates)
-    assert any(update.time_left_s > 0 for update in updates)
     assert (updates[-1].outcome, updates[-1].progress) == ("completed", 1)
     assert updates[-1].faults.count > 0
 

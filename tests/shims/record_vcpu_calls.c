@@ -2,14 +2,18 @@
 // each call to KVM that has ended: the vCPU or -1, the request, whether the vCPU's own thread has
 // made it, whether it has met another, and its argument in hex. While the file $MEET exists, too,
 // vCPU 1 waits in each call that shared rounds have until vCPU 2 has come to the same call.
+// And the adapter's command to save or load then waits until every vCPU's thread is parked.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <linux/kvm.h>
 #include <stdarg.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -28,6 +32,31 @@ static int has_met(int vcpu, unsigned request) {
   int number = _IOC_NR(request), count = ++arrivals[vcpu - 1][number];
   for (int ms = 0; ms < kMeetingMs && arrivals[1][number] < count; ++ms) usleep(1000);
   return arrivals[1][number] >= count;
+}
+
+// As ParkedThreads::sleep() does. A wait for a mutex or a condition has other arguments.
+static int is_parked(pid_t thread) {
+  enum { kAsleep = 3 };
+  char path[64];
+  sprintf(path, "/proc/self/task/%d/syscall", thread);
+  FILE* file = fopen(path, "re");
+  if (file == NULL) return 0;
+  unsigned call = 0, operation = 0, value = 0;
+  int words = fscanf(file, "%u %*s %x %x", &call, &operation, &value);
+  fclose(file);
+  return words == 3 && call == SYS_futex && operation == FUTEX_WAIT_PRIVATE && value == kAsleep;
+}
+
+ssize_t sendmsg(int socket, const struct msghdr* message, int flags) {
+  const struct iovec* text = message->msg_iovlen > 0 ? message->msg_iov : NULL;
+  if (text != NULL && memmem(text->iov_base, text->iov_len, "\"uri\"", 5) != NULL &&
+      access(getenv("MEET"), F_OK) == 0) {
+    for (int fd = 0, ms = 0; fd < kMostFiles; ++fd) {
+      for (; files[fd].thread != 0 && !is_parked(files[fd].thread) && ms < kMeetingMs; ++ms)
+        usleep(1000);
+    }
+  }
+  return syscall(SYS_sendmsg, socket, message, flags);
 }
 
 static size_t size_of(unsigned request, const void* argument) {

@@ -28,7 +28,8 @@ def test_a_guest_that_outruns_the_link_is_slowed_until_it_fits(rig, a, b):
 @pytest.mark.heavy
 @pytest.mark.parametrize("cap", [None, dict(max_postcopy_s=3600)])
 def test_no_guest_is_slowed_unless_a_cap_needs_it(rig, a, b, cap):
-    move = Move(rig, a, b)
+    move = Move(rig, a, b, [LOADER])
+    move.outrun_the_link()
     move.start(cap)
     assert move.assert_moved().postcopy_forecast_s > 0.25
     assert not move.leaving.events("throttled")
