@@ -25,8 +25,8 @@ POSTCOPY, MOVED, FAILED = 1, 3, 6
 ODD_NAME = "my domain"  # Such a domain goes by its UUID.
 ITS_UUID = str(uuid.UUID(int=777))
 
-# Attaches the VMs that it is given, and then passes each line of its input on as facts. For an empty
-# line, it says how many of its calls the agent has hung up on unread.
+# Attaches the VMs that it is given, and then passes each line of its input on as facts. For an
+# empty line, it says how many of its calls the agent has hung up on unread.
 VMM = """
 import contextlib, fcntl, os, socket, sys, types
 from fake_vmm import FakeVmm

@@ -60,7 +60,7 @@ class Move:
         return PLANTED_MS - 1000 * (time.monotonic() - began)
 
     def slowest_fault(self, held_ms=PLANTED_MS):
-        """Ends the move. Both hosts give the same account, which explains the time that was planted.
+        """Ends the move. Both hosts give the same account, which explains the planted time.
 
         The fault has waited for at least `held_ms`, and a busy machine may add anything to that.
         With None nothing is known, and the account must explain all that the fault took.
