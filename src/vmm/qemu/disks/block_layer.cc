@@ -146,17 +146,7 @@ std::string file_of(BlockDriverState* node) {
   node = storage_of(node);
   // With nothing below it, QEMU would crash as it looks for the name.
   if (std::ranges::count(kFiltersOfJobs, driver_of(node)) != 0) return qemu().node_name(node);
-  qemu().refresh_name(node);
-  // To describe an RBD node QEMU reads the image, and would keep the big lock while Ceph hangs.
-  if (const char* options = driver_of(node) == "rbd" ? find_options_in(node) : nullptr)
-    return options;
-  // A description asks the storage for much else. So the first one shows where nodes keep a name.
-  static std::optional<size_t> name_offset;
-  if (name_offset) return reinterpret_cast<const char*>(node) + *name_offset;
-  std::unique_ptr<BlockDeviceInfo, decltype(Functions::free_info)> info(
-      qemu().info(nullptr, node, /*flat=*/true, nullptr), qemu().free_info);
-  if (info) name_offset = find_name_in(node, info->file);
-  return info ? info->file : qemu().node_name(node);
+  return name_of(node);
 }
 
 // -1 if it is neither a file nor a device. No function tells this, but the driver's state starts
@@ -383,6 +373,20 @@ Result<> revive(BlockDriverState* node) {
 }  // namespace
 
 Result<> check_exports() { return qemu().link.check(); }
+
+std::string name_of(BlockDriverState* node) {
+  qemu().refresh_name(node);
+  // To describe an RBD node QEMU reads the image, and would keep the big lock while Ceph hangs.
+  if (const char* options = driver_of(node) == "rbd" ? find_options_in(node) : nullptr)
+    return options;
+  // A description asks the storage for much else. So the first one shows where nodes keep a name.
+  static std::optional<size_t> name_offset;
+  if (name_offset) return reinterpret_cast<const char*>(node) + *name_offset;
+  std::unique_ptr<BlockDeviceInfo, decltype(Functions::free_info)> info(
+      qemu().info(nullptr, node, /*flat=*/true, nullptr), qemu().free_info);
+  if (info) name_offset = find_name_in(node, info->file);
+  return info ? info->file : qemu().node_name(node);
+}
 
 std::vector<Node> nodes() {
   std::vector<Node> found;

@@ -15,6 +15,11 @@ namespace pageferry::qemu::block_layer {
 
 Result<> check_exports();
 
+struct BlockDriverState;
+
+// QEMU's "filename" of that very node, which must not be a job's filter with nothing below it.
+std::string name_of(BlockDriverState* node);
+
 struct Node {
   std::string driver;  // Empty once QEMU has given the image up.
   std::string file;

@@ -6,6 +6,7 @@
 
 #include "os/wait.h"
 #include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/disks/guest_drives.h"
 #include "vmm/qemu/hooks/commands.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/inspect/description.h"
@@ -61,12 +62,21 @@ std::vector<block_layer::Node> list_nodes(const Exports& qemu) {
   return block_layer::nodes();
 }
 
+Result<Inventory> take_present_inventory(const Exports& qemu, Monitor& monitor) {
+  std::vector<GuestDrive> drives;
+  {
+    BigLock lock(qemu);
+    drives = PF_TRY(block_layer::guest_drives(qemu));
+  }
+  return take_inventory(qemu, monitor, drives);
+}
+
 }  // namespace
 
 Result<> Disks::open() {
   PF_TRY(block_layer::check_exports());
   survey_.read_ahead();
-  if (!managed_) started_with_ = PF_TRY(take_inventory(qemu_, monitor_));
+  if (!managed_) started_with_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   return {};
 }
 
@@ -115,7 +125,7 @@ Result<> Disks::prepare_to_leave() {
 }
 
 Result<> Disks::note_present() {
-  if (!managed_) present_ = PF_TRY(take_inventory(qemu_, monitor_));
+  if (!managed_) present_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   if (leaving_.empty()) return {};
   Traits::Disks at_rest = PF_TRY(survey_.take(DiskSurvey::Sampling::kNone));
   for (auto& [address, disk] : at_rest) {
