@@ -41,6 +41,23 @@ def libvirt_is_told_of_another_qemu(a, b):
     b.run("rm /etc/pageferry/qemu")
 
 
+def small_pages_are_shared_only_while_the_operator_has_the_tmpfs_enabled(a, b):
+    unit = "run-pageferry.memory.mount"
+    machine = "<memory>16384</memory><os><type>hvm</type></os>"
+
+    def starts_shared(name):
+        b.run(f"echo \"<domain type='qemu'><name>{name}</name>{machine}</domain>\" >/tmp/{name}")
+        b.run(f"virsh create /tmp/{name}")
+        return "qemu_back_mem" in b.run(f"cat /proc/$(cat /run/libvirt/qemu/{name}.pid)/maps")
+
+    assert not starts_shared("first")
+    b.run(f"systemctl enable --now {unit}; dpkg -i /tmp/debs/pageferry-libvirt_*.deb")
+    assert starts_shared("second")
+    b.run(f"systemctl disable --now {unit}; dpkg -i /tmp/debs/pageferry-libvirt_*.deb")
+    assert not starts_shared("third")
+    b.run("virsh 'destroy first; destroy second; destroy third'")
+
+
 def last_mover(host):
     return json.loads(host.run("pageferry --json status demo"))["mover"]
 
@@ -101,6 +118,7 @@ CLAIMS = [
     qemu_is_not_root_and_the_agent_cannot_command_libvirt,
     the_profile_of_a_domain_has_the_rules_and_compiles,
     libvirt_is_told_of_another_qemu,
+    small_pages_are_shared_only_while_the_operator_has_the_tmpfs_enabled,
     upgrades_under_a_running_domain_leave_the_hosts_adopted,
     a_domain_leaves_and_returns_by_qemus_own_move_but_in_the_clear_only_if_allowed,
     purging_under_a_running_domain_leaves_it_and_qemu,

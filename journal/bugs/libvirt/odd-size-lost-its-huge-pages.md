@@ -1,0 +1,13 @@
+# A domain of an odd size lost its transparent huge pages
+
+**Fixed.**
+
+Found by two independent tests. A domain of 3,815 MiB had no memory mapped huge. A DIMM of 9 MiB was accepted, and no host with private memory could then start the domain.
+
+**Cause.** The emulator aligned a backend only if its size was a multiple of 2 MiB. QEMU aligns all private memory so, and refuses a DIMM that does not fit that.
+
+**Fix.** Every backend on the tmpfs is aligned. A domain that has such a DIMM already gets a memfd for it as it arrives or is restored, which QEMU accepts.
+
+**Cost.** Such a definition no longer boots, as it does not without pageferry.
+
+**Tests.** `test_a_domain_lives_the_same_life_with_and_without_pageferry` in `tests/libvirt/test_libvirt_private_memory.py`, and `Sharing.OnlyADimmOfAnOddSizeGetsAMemfdToArriveOn`.
