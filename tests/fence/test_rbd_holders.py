@@ -9,10 +9,11 @@ import uuid
 
 import pytest
 from ceph import POOL, USER, Ceph
-from qemu.versions import QEMU
+from qemu.versions import QEMU, modules_of
 from rig import Rig, wait_until
 from support.counting import Counting
 from support.fenced import loaded, refusal_of_a_boot, why_no_fence
+from support.qemu.run_state import power_off
 from support.relay import Relay
 from support.released import BOTH_WAYS, taken_from
 from support.wire import Stage
@@ -191,6 +192,25 @@ def test_a_destination_leaves_the_lock_of_a_journaled_image_to_its_source(rig, a
         wait_until(lambda: relay.destination_stage == Stage.PAUSED, "the VM to be loaded")
         a.wait(number, lambda now: now.remaining_bytes == 0)
         assert address in ceph.run("rbd", "lock", "ls", f"{POOL}/{image}")
+
+
+def test_a_guest_with_an_idle_volume_does_not_wait_for_ceph(rig, a, ceph, qemu, disk, monkeypatch):
+    """Its root is a qcow2, and no format node lies above RBD's."""
+    monkeypatch.setenv("QEMU_MODULE_DIR", modules_of(qemu))
+    node = f"rbd,node-name=d,pool={POOL},image={new_image(ceph)},user={USER},conf={ceph.conf}"
+    volume = "-blockdev", node, "-device", "virtio-blk,drive=d"
+    vm = booted(rig, a, *disk, *volume, "-no-shutdown", qemu=qemu)
+    with stopped(ceph.osd):
+        vm.monitor.execute("device_add", {"driver": "virtio-rng-pci"})
+        power_off(vm)
+        wait_until(lambda: vm.status() == "shutdown", "the guest to power off")
+        vm.monitor.execute("system_reset")
+        wait_until(lambda: vm.status() == "prelaunch", "the reset")
+        vm.monitor.execute("cont")
+        vm.await_counting()
+        vm.monitor.execute("stop")
+    vm.monitor.execute("cont")
+    vm.await_counting()
 
 
 @BOTH_WAYS

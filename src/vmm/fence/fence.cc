@@ -128,7 +128,6 @@ void Fence::stop_awaiting_start() {
 }
 
 void Fence::end_wait_for_start() {
-  has_kept_locks_ = false;
   if (!std::exchange(awaits_start_, false)) return;
   state_ = State::kStopped;
   unlock_unheld();
@@ -138,7 +137,6 @@ void Fence::end_wait_for_start() {
 void Fence::handle_stop() {
   ScopedLock lock(mutex_);
   state_ = std::exchange(is_pausing_, false) ? State::kTaken : State::kStopped;
-  has_kept_locks_ = false;
   unlock_unheld();
 }
 
@@ -163,6 +161,7 @@ Result<> Fence::look_at_all() {
 
 Result<> Fence::take_all() {
   if (state_ != State::kStopped) return {};
+  has_kept_locks_ = false;
   PF_TRY(at_each_place([this](Place& place) { return take_at(place); }));
   state_ = State::kTaken;
   // The VMM may write from now on, unless another QEMU keeps it off the image.

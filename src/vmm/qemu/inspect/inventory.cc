@@ -74,22 +74,6 @@ Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor,
   return inventory;
 }
 
-Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor) {
-  std::vector<GuestDrive> drives;
-  for (const Json& disk : PF_TRY(monitor.execute("query-block"))) {
-    if (!disk.contains("qdev")) continue;
-    GuestDrive& drive = drives.emplace_back(disk.value("device", ""), disk.value("qdev", ""));
-    if (!disk.contains("inserted")) continue;
-    const Json* image = &disk["inserted"].at("image");
-    drive.bytes = image->value("virtual-size", uint64_t{0});
-    for (;; image = &image->at("backing-image")) {
-      drive.images.push_back(image->value("filename", ""));
-      if (!image->contains("backing-image")) break;
-    }
-  }
-  return take_inventory(qemu, monitor, drives);
-}
-
 Inventory changes(const Inventory& before, const Inventory& now) {
   Inventory changed;
   for (const Inventory* either : {&before, &now}) {

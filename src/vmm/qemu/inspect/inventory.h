@@ -27,7 +27,6 @@ struct GuestDrive {
 // big lock.
 Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor,
                                  const std::vector<GuestDrive>& drives);
-Result<Inventory> take_inventory(const Exports& qemu, Monitor& monitor);
 
 // All that is not as it was, as it is now.
 Inventory changes(const Inventory& before, const Inventory& now);

@@ -10,9 +10,9 @@
 #include "os/poll_until.h"
 #include "vmm/fence/own_locks.h"
 #include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/disks/guest_drives.h"
 #include "vmm/qemu/disks/jobs.h"
 #include "vmm/qemu/disks/open_hook.h"
-#include "vmm/qemu/hooks/monitor.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/inspect/outside_disks.h"
 #include "vmm/qemu/rbd/hook.h"
@@ -29,26 +29,9 @@ constexpr Duration kWaitForCont = fence::kPatienceForLock / 2;
 // libvirt resets a guest that has powered off, and starts it again, within milliseconds.
 constexpr Duration kWaitForReboot = 10s;
 constexpr int kRunStatePaused = 4;
+constexpr int kShutdownActionPowerOff = 0;
 
 RunFence* installed = nullptr;  // QEMU gives a command no context.
-
-// Each host has its own copy of a firmware's variables.
-bool is_disk_to_mark(const Json& drive) {
-  return drive.contains("qdev") && !drive.value("qdev", "").starts_with("/machine/system.flash") &&
-         drive.contains("inserted") && !drive["inserted"].value("ro", false);
-}
-
-// QEMU "repairs" lazy refcounts that are in use, and flags each stored bitmap as being so. If they
-// are lazy by an option, only the image's dirty flag shows that, from its first allocation on.
-bool is_written_as_it_opens(const Json& inserted) {
-  const Json* image = &inserted.at("image");
-  // That is also what lies below a filter.
-  while (!block_layer::has_tables(image->value("format", "")) && image->contains("backing-image"))
-    image = &image->at("backing-image");
-  return image->value(Json::json_pointer("/format-specific/data/lazy-refcounts"), false) ||
-         image->value("dirty-flag", false) ||
-         block_layer::has_persistent_bitmaps(inserted.at("node-name"));
-}
 
 // There is no VM yet, and to close the disks would be to write them.
 [[noreturn]] void exit_as_refused(const Error& error) {
@@ -95,7 +78,9 @@ void RunFence::note_stop() {
   has_jobs_ = may_have_jobs_or_exports();
   look_for_fragile_disks();
   set_fragile(is_fragile_ || has_jobs_);
-  has_guest_ended_ = is_in("shutdown") || is_in("guest-panicked");
+  // A QEMU that exits is in the first state too.
+  has_guest_ended_ = (is_in("shutdown") && *shutdown_action_ != kShutdownActionPowerOff) ||
+                     is_in("guest-panicked");
   if (has_guest_ended_) {
     handle_guest_end();
     await_reboot();
@@ -445,25 +430,9 @@ Result<RunFence::Files> RunFence::list_disks(Look look) {
     std::ranges::move(PF_TRY(outside_disks()), std::back_inserter(files.written));
     const bool is_known = look == Look::kForAStart && files.written == last_listed_.written;
     files.are_fragile =
-        files.have_tables && (is_known ? last_listed_.are_fragile : PF_TRY(has_fragile_image()));
+        files.have_tables &&
+        (is_known ? last_listed_.are_fragile : PF_TRY(block_layer::has_fragile_image(qemu_)));
     return last_listed_ = files;
-  });
-}
-
-// No monitor can be asked while QEMU starts the VM.
-Result<bool> RunFence::has_fragile_image() {
-  PF_TRY(link_.check());
-  void* answer = nullptr;
-  void* arguments = make_arguments_();
-  query_block_(arguments, &answer, nullptr);
-  free_arguments_(arguments);
-  if (answer == nullptr) return fail("QEMU cannot list its disks");
-  char** text = to_json_(answer);
-  const Json drives = Json::parse(*text, nullptr, false);
-  free_string_(text, 1);
-  free_list_(answer);
-  return std::ranges::any_of(drives, [](const Json& drive) {
-    return is_disk_to_mark(drive) && is_written_as_it_opens(drive["inserted"]);
   });
 }
 

@@ -80,7 +80,6 @@ class RunFence final : public fence::Fence {
     bool have_jobs = false;  // Or exports.
   };
   Result<Files> list_disks(Look look = Look::kAtAll);
-  Result<bool> has_fragile_image();
   void use_disks(const Result<Files>& files);
   void tell_of_local_disk(const Files& files);
   void tell_of_trouble();
@@ -89,19 +88,13 @@ class RunFence final : public fence::Fence {
   void renew_or_stop();
 
   Linker link_;
-  void (*query_block_)(void* arguments, void** answer,
-                       QemuError** error) = link_("qmp_marshal_query_block");
-  char** (*to_json_)(void* object) = link_("qobject_to_json");  // A GString begins with its text.
-  char* (*free_string_)(char** string, int with_text) = link_("g_string_free");
-  void* (*make_arguments_)() = link_("qdict_new");
-  void (*free_arguments_)(void* arguments) = link_("qdict_unref");
-  void (*free_list_)(void* list) = link_("qlist_unref");
   int64_t (*clock_)() = link_("cpu_get_clock");
   bool (*runs_)() = link_("runstate_is_running");
   const void* run_states_ = link_("RunState_lookup");
   int (*number_of_)(const void* names, const char* name, int otherwise,
                     QemuError**) = link_("qapi_enum_parse");
   bool (*is_in_state_)(int state) = link_("runstate_check");
+  const int* shutdown_action_ = link_("shutdown_action");
   int (*flush_all_)() = link_("bdrv_flush_all");
   bool (*pauses_before_switchover_)() = link_("migrate_pause_before_switchover");
   bool (*is_in_coroutine_)() = link_("qemu_in_coroutine");
