@@ -5,6 +5,8 @@ RBD's exclusive lock does not help: librbd hands it to whoever asks. A directory
 
 **The choice.** The mark, and the id of the Ceph client that holds the VM's lock, are one omap value of the image's header. Each change is a compare-and-swap. The lock counts for as long as that client watches the header, which librbd does for every open image.
 
+[A list of clients](rbd-clients.md) has since been added beside that value, and `query-block` [is no longer asked](../bugs/ownership/guest-waits-for-a-hung-ceph.md).
+
 ## The lock
 | option | |
 | --- | --- |

@@ -1,0 +1,13 @@
+# A boot on the RBD image below an overlay got in
+
+**Fixed.** Cost: a VM reads each RBD base every 2 s, and a move writes once more to a base that has the VM's mark.
+
+Found by an independent test. After an external snapshot, another host started the domain from its old definition. If the VM had moved, both copies ran on. If not, the sound guest was paused as stale.
+
+**Cause.** A backing image is never locked, since QEMU's own lock refuses a writer. QEMU has no such lock on RBD. And a renewal read the bases only if a top image lacked QEMU's lock.
+
+**Fix.** A copy reserves each RBD base that has the VM's mark, until it is stale or closes the image. A boot is refused once QEMU has built its machine, if it would write such an image. Each renewal also reads every RBD base.
+
+**Test.** `test_no_boot_writes_the_base_of_a_vm_that_has_a_snapshot` in [test_rbd_holders.py](../../../tests/fence/test_rbd_holders.py), and `ARenewalFindsARunOnTheBase`.
+
+**Not built.** Keeping the lock, or an ordinary reservation, on the base. Both act as QEMU opens the image, when nothing tells a base from a top image, so they would refuse a clone of the same name on its own overlay. The adapter of fa98b1fa does see an ordinary reservation, and refuses both.
