@@ -32,7 +32,10 @@ The entry makes no copy stale. It only has the boot ask the other hosts, as a VM
 
 **A bug in that.** QEMU looked for the end of a job only while the guest ran. So a stopped guest that was mirrored back onto a former image left that marked "left" until its `cont`, and a failover needed an operator's word. It now looks whenever it holds its images and no move is saving it. That also marks a stopped guest's new image, and its former one as left.
 
-**What is left.** The entry comes up to 2 s after the job's end, and cannot be written to an image that QEMU can no longer open. That is an RBD image, failed storage, or a file that libvirt has given back to root by then. Neither of the last two was staged.
+**The sixth.** The entry came up to 2 s after the job's end, by the image's path. By then libvirt had closed an RBD image. It may also have given a file back to root, though in four runs on a crowded machine the entry came first, which was not traced. And no domain's boot looked for it.
+Now `blockdev-del` lists the disks first, and waits up to 1 s for the entry, which goes to RBD through QEMU's open handle. A domain's boot [looks at its marks](unshared-fence-passes-for-one.md). The cost is that wait, under QEMU's big lock, if the old image's storage hangs. To close the image would then wait as well.
+
+**What is left.** Nothing can be written to storage that has failed. After `drive-mirror`, which libvirt does not use, the entry still comes up to 2 s late, and not at all on RBD.
 A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
 
-**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/boot_guard/test_departures.py). [test_failover_after_changes.py](../../../tests/fleet/test_failover_after_changes.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.
+**Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/boot_guard/test_departures.py). [test_failover_after_changes.py](../../../tests/fleet/test_failover_after_changes.py), [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.

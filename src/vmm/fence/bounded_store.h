@@ -35,6 +35,7 @@ class BoundedStore final : public MarkStore {
   // is slow to be made counts as a place that can keep no mark.
   void may_go_without(bool may) { may_go_without_ = may; }
 
+  const std::string& path() const override { return store_->path(); }
   bool is_file() const override { return store_->is_file(); }
   uint64_t identity() const override { return store_->identity(); }
   Result<> probe() override;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <optional>
 #include <set>
 #include <span>
@@ -57,17 +58,22 @@ class Fence {
   using OpenStore = std::function<std::unique_ptr<MarkStore>(MarkStore::Kind,
                                                              const std::string& path, uint32_t vm)>;
 
-  // `ticket` tells apart VMs of one name in `directory`, if it is not 0.
+  // `ticket` tells apart VMs of one name in `directory`, if it is not 0. `domain` is a hash of the
+  // UUID of a VM that may have had another name, and else 0.
   Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory,
-        OpenStore open_other = nullptr);
+        OpenStore open_other = nullptr, uint64_t domain = 0);
 
   // What stands for the VM in a mark.
   uint32_t vm() const { return vm_; }
+  uint64_t domain() const { return domain_; }
 
   // The disks that the VM may write, and the images below them. A boot from a definition that is
   // older than a snapshot marks one of those.
   void set_disks(const std::vector<std::string>& paths,
                  const std::vector<std::string>& backing = {});
+  // set_disks() notes in the background that the VM has left an image. Call this before the VMM
+  // closes that image, or its manager takes it away.
+  void await_notes_on_left_images(Instant deadline);
   // Whether no boot may so much as open the disks beside this copy. If so, it reserves them while
   // it stands still, from its next step on. The second is such a step.
   void set_fragile(bool are_fragile) { has_fragile_disks_ = are_fragile; }
@@ -274,6 +280,7 @@ class Fence {
 
   const std::string name_;
   const uint32_t vm_;
+  const uint64_t domain_;
   const ImageLocks image_locks_;
   const OpenStore open_other_;
   const std::shared_ptr<BoundedStore> own_file_;  // In the directory, if there is one.
@@ -289,6 +296,7 @@ class Fence {
   enum class State { kStopped, kTaken, kRunning } state_ PF_GUARDED_BY(mutex_) = State::kStopped;
   bool has_copy_ PF_GUARDED_BY(mutex_) = false;  // The VM has run or arrived here.
   uint64_t stream_ PF_GUARDED_BY(mutex_) = 0;    // The digest of the one that it has noted.
+  std::vector<std::shared_future<void>> notes_on_left_images_ PF_GUARDED_BY(mutex_);
   std::set<uint64_t> met_holders_ PF_GUARDED_BY(mutex_);
   bool came_unnamed_ PF_GUARDED_BY(mutex_) = false;  // No mark had the state that was loaded.
   bool knows_origin_ PF_GUARDED_BY(mutex_) = false;

@@ -11,6 +11,7 @@
 #include "vmm/fence/fence.h"
 #include "vmm/fence/left_image.h"
 #include "vmm/fence/own_locks.h"
+#include "vmm/fence/pinned_store.h"
 
 namespace pageferry::fence {
 namespace {
@@ -25,22 +26,32 @@ std::string own_file_in(const std::string& directory, const std::string& name, u
                      ticket != 0 ? fmt::format("@{:016x}", ticket) : "");
 }
 
+std::unique_ptr<MarkStore> open_file(Kind kind, const Pin& own, uint64_t domain) {
+  auto open = [kind](const Pin& pin) { return std::make_unique<MarkFile>(kind, pin.path); };
+  if (domain == 0) return open(own);
+  auto find = [kind, domain](const Pin& pin) {
+    return kind == Kind::kOwnFile ? pin_in_directory(pin, domain) : pin_in_image(kind, pin, domain);
+  };
+  return std::make_unique<PinnedStore>(kind, own, find, open);
+}
+
 // The next VMM may want the lock as soon as this one has stopped its guest.
-std::shared_ptr<BoundedStore> open_own_file(const std::string& path) {
-  if (path.empty()) return nullptr;
-  return std::make_shared<BoundedStore>(std::make_unique<MarkFile>(Kind::kOwnFile, path),
+std::shared_ptr<BoundedStore> open_own_file(const Pin& own, uint64_t domain) {
+  if (own.path.empty()) return nullptr;
+  return std::make_shared<BoundedStore>(open_file(Kind::kOwnFile, own, domain),
                                         Patience{.to_let_go = 1s});
 }
 
 }  // namespace
 
 Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::string& directory,
-             OpenStore open_other)
+             OpenStore open_other, uint64_t domain)
     : name_(std::move(name)),
-      vm_(static_cast<uint32_t>(digest_of(std::as_bytes(std::span(name_))))),
+      vm_(key_of(name_)),
+      domain_(domain),
       image_locks_(locks),
       open_other_(std::move(open_other)),
-      own_file_(open_own_file(own_file_in(directory, name_, ticket))) {
+      own_file_(open_own_file({own_file_in(directory, name_, ticket), vm_}, domain)) {
   if (!own_file_) return;
   own_file_->may_go_without(locks == ImageLocks::kTheVmms);
   places_.push_back({own_file_, OwnEntry(vm_)});
@@ -50,7 +61,7 @@ Fence::Fence(std::string name, uint64_t ticket, ImageLocks locks, const std::str
 std::shared_ptr<MarkStore> Fence::open_image(Kind kind, const std::string& path) const {
   std::unique_ptr<MarkStore> other = open_other_ ? open_other_(kind, path, vm_) : nullptr;
   if (other) return std::make_shared<BoundedStore>(std::move(other), Patience());
-  return std::make_shared<MarkFile>(kind, path);
+  return open_file(kind, {path, vm_}, domain_);
 }
 
 // QEMU has locks of its own only on files.
@@ -88,10 +99,14 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   const bool knows_disks =
       has_copy_ && (runs || !paths.empty()) &&
       std::ranges::none_of(places_, [](auto& one) { return one.stale_on.has_value(); });
+  std::erase_if(notes_on_left_images_,
+                [](auto& note) { return note.wait_for(0s) == std::future_status::ready; });
   for (const Place& place : places_) {
-    if (knows_disks && place.file->kind() == Kind::kBackingImage && place.file->is_file() &&
-        !is_among(paths, place) && !is_among(backing, place))
-      mark_as_left(place.file->path(), vm_, place.last_seen);
+    if (!knows_disks || place.file->kind() != Kind::kBackingImage || is_among(paths, place) ||
+        is_among(backing, place))
+      continue;
+    notes_on_left_images_.push_back(
+        mark_as_left(open_image(Kind::kImage, place.file->path()), vm_, place.last_seen));
   }
   std::erase_if(places_, [&](const Place& place) {
     return place.file->kind() == Kind::kBackingImage && !place.stale_on &&
@@ -112,14 +127,19 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   if (own_file_ && image_locks_ == ImageLocks::kTheVmms) use_common_lock(paths.empty());
 }
 
+void Fence::await_notes_on_left_images(Instant deadline) {
+  ScopedLock lock(mutex_);
+  const std::vector<std::shared_future<void>> notes = std::exchange(notes_on_left_images_, {});
+  lock.unlock();
+  for (const std::shared_future<void>& note : notes) note.wait_until(deadline);
+}
+
 void Fence::use_common_lock(bool is_needed) {
   auto is_it = [this](const Place& place) { return is_common_lock(place); };
   if (!is_needed) std::erase_if(places_, is_it);
   if (!is_needed || std::ranges::any_of(places_, is_it)) return;
   const std::filesystem::path own(own_file_->path());
-  const std::string name = own.filename();
-  auto lock = std::make_unique<CommonLock>(
-      own.parent_path(), static_cast<uint32_t>(digest_of(std::as_bytes(std::span(name)))));
+  auto lock = std::make_unique<CommonLock>(own.parent_path(), key_of(own.filename().native()));
   places_.push_back({std::make_shared<BoundedStore>(std::move(lock), Patience()), OwnEntry(vm_)});
 }
 

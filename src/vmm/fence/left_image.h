@@ -1,16 +1,19 @@
 #pragma once
 
-#include <string>
+#include <future>
+#include <memory>
 
-#include "vmm/fence/mark.h"
+#include "vmm/fence/mark_store.h"
 
 namespace pageferry::fence {
 
-// Calls Mark::note_left() on an image file that the VM no longer uses, as after a mirror. A boot on
-// that image then knows that its mark cannot show whether the VM runs.
+// Calls Mark::note_left() on an image that the VM no longer uses, as after a mirror. A boot on that
+// image then knows that its mark cannot show whether the VM runs.
 //
 // The write has a thread of its own and may fail silently, since an image is often left because its
-// storage fails. Nothing is written unless the VM's latest copy is still the one in `last_seen`.
-void mark_as_left(const std::string& path, uint32_t vm, const Mark& last_seen);
+// storage fails. The result is ready once it has been tried. Nothing is written unless the VM's
+// latest copy is still the one in `last_seen`.
+std::shared_future<void> mark_as_left(std::shared_ptr<MarkStore> image, uint32_t vm,
+                                      const Mark& last_seen);
 
 }  // namespace pageferry::fence

@@ -19,7 +19,9 @@ class MarkStore {
   virtual ~MarkStore() = default;
 
   Kind kind() const { return kind_; }
-  const std::string& path() const { return path_; }
+  virtual const std::string& path() const { return path_; }
+  // The key under which the storage has that VM. See PinnedStore, which passes each call on.
+  virtual uint32_t stored_key(uint32_t vm) const { return vm; }
   // Whether the path names a file, which stays open while the lock is held.
   virtual bool is_file() const = 0;
   // It changes when another image gets this path. It is 0 if it is not known.

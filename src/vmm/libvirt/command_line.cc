@@ -45,6 +45,7 @@ std::optional<DomainCommand> read_command(std::span<const std::string> words) {
   if (command.listener < 0 || !validate_vm_name(uuid)) return {};
   bool has_plain_name = validate_vm_name(command.name).has_value();
   command.ticket = domain_ticket(has_plain_name ? uuid : command.name);
+  command.hash_of_uuid = domain_ticket(uuid);
   if (!has_plain_name) command.name = uuid;
   return command;
 }

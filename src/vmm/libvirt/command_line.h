@@ -14,6 +14,7 @@ struct DomainCommand {
   bool incoming = false;
   int listener = -1;        // The socket on which QEMU is to serve libvirt's monitor.
   size_t monitor_word = 0;  // Where that is said.
+  uint64_t hash_of_uuid = 0;
 
   bool operator==(const DomainCommand&) const = default;
 };

@@ -20,7 +20,7 @@ std::optional<DomainCommand> read(const std::string& name, const std::string& uu
 
 TEST(CommandLine, FindsTheDomainAndItsMonitor) {
   DomainCommand command = read("db1").value();
-  EXPECT_EQ(command, (DomainCommand{"db1", command.ticket, true, 31, 8}));
+  EXPECT_EQ(command, (DomainCommand{"db1", command.ticket, true, 31, 8, command.ticket}));
 }
 
 TEST(CommandLine, ANameThatWeDoNotAllowGivesWayToTheUuid) {

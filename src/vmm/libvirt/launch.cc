@@ -61,11 +61,11 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
   command[domain->monitor_word] = monitor_on(for_libvirt.qemus.get());
   qemu::MonitorSockets for_adapter = PF_TRY(qemu::add_monitor(command));
-  qemu::preload(
-      adapter, kOrders,
-      fmt::format("{} {} {:d} {} {} {} {}", domain->name, domain->ticket, domain->incoming,
-                  domain->listener, for_libvirt.ours.get(), for_adapter.ours.get(),
-                  fmt::join(shared.value_or(std::vector<std::string>()), " ")));
+  qemu::preload(adapter, kOrders,
+                fmt::format("{} {} {} {:d} {} {} {} {}", domain->name, domain->ticket,
+                            domain->hash_of_uuid, domain->incoming, domain->listener,
+                            for_libvirt.ours.get(), for_adapter.ours.get(),
+                            fmt::join(shared.value_or(std::vector<std::string>()), " ")));
   return qemu::exec(std::move(command));
 }
 
@@ -73,8 +73,8 @@ std::optional<Orders> take_orders() {
   Orders orders;
   DomainCommand& domain = orders.domain;
   std::istringstream text(qemu::take_preload_variable(kOrders));
-  if (!(text >> domain.name >> domain.ticket >> domain.incoming >> domain.listener >>
-        orders.libvirt_monitor >> orders.adapter_monitor)) {
+  if (!(text >> domain.name >> domain.ticket >> domain.hash_of_uuid >> domain.incoming >>
+        domain.listener >> orders.libvirt_monitor >> orders.adapter_monitor)) {
     return {};
   }
   for (std::string id; text >> id;) orders.shared_backends.push_back(id);

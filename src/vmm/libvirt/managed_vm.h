@@ -85,7 +85,7 @@ class ManagedVm final : private qemu::Manager {
   const DomainCommand domain_;
   const qemu::LogTrust trust_ = qemu::LogTrust::after_trial();
   qemu::Gate gate_;
-  qemu::RunFence fence_{gate_, domain_.name, domain_.ticket};
+  qemu::RunFence fence_{gate_, domain_.name, domain_.ticket, domain_.hash_of_uuid};
   std::future<void> background_;  // It has the next five to itself.
   Result<> opened_;
   std::optional<qemu::Monitor> monitor_;  // The machine's, which answers even if that is refused.

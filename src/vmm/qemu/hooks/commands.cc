@@ -199,6 +199,7 @@ constexpr std::array kHumanWriters{"hmp_block_job_complete",
 
 ImageCommand classify(std::string_view name, const void* arguments) {
   auto has = [&](auto... words) { return (name.contains(words) || ...); };
+  if (name == "blockdev-del") return {.closes_a_node = true};
   if (has("export", "nbd")) {
     auto* flag = exported<bool(const void*, const char*, bool)>("qdict_get_try_bool");
     return {true, flag == nullptr || flag(arguments, "writable", false)};

@@ -37,6 +37,7 @@ Result<> call_after_plugs(void (*call)());
 struct ImageCommand {
   bool reaches_raw_disks = false;  // The others write only an image's tables.
   bool is_meant_to_write = false;  // The others may close an image, or have others read it.
+  bool closes_a_node = false;
 };
 // The commands that write or close an image fail from now on if `admit` does. `done` follows each,
 // in either case. Both may be called in a coroutine.

@@ -8,6 +8,8 @@
 
 #include "base/synchronized.h"
 #include "os/side_by_side.h"
+#include "vmm/fence/key_table.h"
+#include "vmm/fence/pinned_store.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/image.h"
 
@@ -44,19 +46,46 @@ Result<std::shared_ptr<RbdImage>> find_image(const std::string& path) {
   });
 }
 
+// The second key is never set.
+fence::RbdStrings keys_of_table() { return {"pageferry.keys", "pageferry.keys.unused"}; }
+
+// A table that cannot be written costs only the guard against a later change of name.
+Result<fence::Pin> pin_in_rbd(fence::MarkStore::Kind kind, const fence::Pin& own, uint64_t domain) {
+  const std::shared_ptr<RbdImage> image = PF_TRY(find_image(own.path));
+  for (;;) {
+    const fence::RbdStrings before = PF_TRY(image->get(keys_of_table()));
+    fence::KeyTable table(before.mark);
+    const fence::Pin pin{own.path, table.enter(domain, own.key)};
+    if (table.bytes() == before.mark || kind != fence::MarkStore::Kind::kImage) return pin;
+    const Result<bool> replaced =
+        image->replace(keys_of_table(), before, {table.bytes(), before.clients});
+    if (!replaced || *replaced) return pin;
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
-                                                 const std::string& path, uint32_t vm) {
+                                                 const std::string& path, uint32_t vm,
+                                                 uint64_t domain) {
   if (!path.starts_with("rbd:")) return nullptr;
-  return std::make_unique<fence::RbdMark>(kind, path, vm, [path] { return find_image(path); });
+  auto open = [kind, path](const fence::Pin& pin) {
+    return std::make_unique<fence::RbdMark>(kind, path, pin.key,
+                                            [path] { return find_image(path); });
+  };
+  if (domain == 0) return open({path, vm});
+  auto find = [kind, domain](const fence::Pin& own) { return pin_in_rbd(kind, own, domain); };
+  return std::make_unique<fence::PinnedStore>(kind, fence::Pin{path, vm}, find, open);
 }
 
 void call_after_opening_rbd(void (*call)(const std::string& path)) { after_opening = call; }
 
-bool may_have_rbd_mark(const std::string& path, uint32_t vm) {
+bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain) {
   const Result<std::shared_ptr<RbdImage>> image = find_image(path);
-  return image && (*image)->get(fence::RbdRecord::keys_of(vm)) != fence::RbdStrings();
+  if (!image) return false;
+  Result<fence::Pin> pin = fence::Pin{path, vm};
+  if (domain != 0) pin = pin_in_rbd(fence::MarkStore::Kind::kBackingImage, *pin, domain);
+  return !pin || (*image)->get(fence::RbdRecord::keys_of(pin->key)) != fence::RbdStrings();
 }
 
 uint64_t identify_rbd_image(const std::string& path) {

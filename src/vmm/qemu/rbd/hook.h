@@ -10,16 +10,18 @@
 namespace pageferry::qemu {
 
 // The store of a VM's mark in the image at that path, as rbd_path() gives it. It is null if
-// the path is of another kind.
+// the path is of another kind. `domain` is as for a Fence.
 std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
-                                                 const std::string& path, uint32_t vm);
+                                                 const std::string& path, uint32_t vm,
+                                                 uint64_t domain);
 
 // From now on, `call` comes after QEMU has opened an image, and before it reads or writes that.
 // Null ends that.
 void call_after_opening_rbd(void (*call)(const std::string& path));
 
-// Whether that image has the VM's mark, or may have it. It waits for Ceph.
-bool may_have_rbd_mark(const std::string& path, uint32_t vm);
+// Whether that image has the VM's mark, or may have it under this or another name. It waits for
+// Ceph.
+bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain);
 
 // A hash of the id that the image got as it was created, or 0. It does not wait for Ceph.
 uint64_t identify_rbd_image(const std::string& path);

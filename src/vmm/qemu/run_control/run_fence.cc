@@ -28,6 +28,7 @@ constexpr Duration kBetweenLooks = 100ms;
 constexpr Duration kWaitForCont = fence::kPatienceForLock / 2;
 // libvirt resets a guest that has powered off, and starts it again, within milliseconds.
 constexpr Duration kWaitForReboot = 10s;
+constexpr Duration kPatienceForLeftImage = 1s;
 constexpr int kRunStatePaused = 4;
 constexpr int kShutdownActionPowerOff = 0;
 
@@ -42,8 +43,13 @@ RunFence* installed = nullptr;  // QEMU gives a command no context.
 
 }  // namespace
 
-RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket)
-    : Fence(std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory(), open_rbd_store),
+RunFence::RunFence(Gate& gate, std::string name, uint64_t ticket, uint64_t domain)
+    : Fence(
+          std::move(name), ticket, ImageLocks::kTheVmms, fence::find_directory(),
+          [domain](Kind kind, const std::string& path, uint32_t vm) {
+            return open_rbd_store(kind, path, vm, domain);
+          },
+          domain),
       gate_(gate) {
   gate.commands().ask_before_cont([this] { return catching([&] { return admit_cont(); }); });
   gate.commands().on_plug([this] {
@@ -121,7 +127,8 @@ Result<> RunFence::take_for_opening_disks() {
   installed = this;
   call_before_opening([](const char* path) { installed->handle_open(path); });
   call_after_opening_rbd([](const std::string& path) {
-    if (may_have_rbd_mark(path, installed->vm())) installed->take_or_exit(path.c_str());
+    if (may_have_rbd_mark(path, installed->vm(), installed->domain()))
+      installed->take_or_exit(path.c_str());
   });
   return catching([this] { return take_to_open(); });
 }
@@ -194,8 +201,12 @@ Result<> RunFence::check_tables() {
 Result<> RunFence::admit_write(ImageCommand command) {
   if (link_.check() && !runs_()) stop_awaiting_start();
   if (link_.check() && may_have_jobs_or_exports()) may_pivot_ = true;
-  if (!link_.check() || runs_() || block_layer::has_inactive()) return {};
+  if (!link_.check() || (runs_() && !command.closes_a_node) || block_layer::has_inactive())
+    return {};
   if (!is_in_coroutine_()) use_disks(list_disks());  // There QEMU 10 would abort at the question.
+  // libvirt gives a file back to root next, and nothing reaches an RBD image that is closed.
+  if (command.closes_a_node) await_notes_on_left_images(now() + kPatienceForLeftImage);
+  if (runs_()) return {};
   if ((!has_tables_ && !command.reaches_raw_disks) || are_images_guarded()) return {};
   reserve_if(/*is_writing=*/true);
   // A boot that waits holds nobody up, so it has to win the VM before it writes, as at a `cont`.

@@ -20,7 +20,7 @@ inline constexpr int kExitRefused = 5;  // As docs/cli.md has it.
 class RunFence final : public fence::Fence {
  public:
   // Make it before main(), and before the gate is installed.
-  RunFence(Gate& gate, std::string name, uint64_t ticket);
+  RunFence(Gate& gate, std::string name, uint64_t ticket, uint64_t domain = 0);
 
   // For a QEMU that boots the VM, before main(). QEMU may write to a disk merely as it opens it, so
   // this fails if the VM runs, and otherwise keeps it from starting until the machine is built.

@@ -1,0 +1,110 @@
+#include "vmm/fence/pinned_store.h"
+
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <system_error>
+
+#include "os/library_thread.h"
+#include "vmm/fence/digest.h"
+#include "vmm/fence/directory.h"
+#include "vmm/fence/key_table.h"
+
+namespace pageferry::fence {
+
+using Error::Kind::kFailed;
+
+// A table that finds no room costs only the guard against a later change of name.
+Result<Pin> pin_in_image(MarkStore::Kind kind, const Pin& own, uint64_t domain) {
+  std::string bytes(KeyTable::kMostBytes, '\0');
+  const char* path = own.path.c_str();
+  const ssize_t got = ::getxattr(path, KeyTable::kAttribute, bytes.data(), bytes.size());
+  if (got < 0 && errno != ENODATA && errno != ERANGE)
+    return fail_on_storage("reading the mark of", own.path);
+  bytes.resize(std::max<ssize_t>(got, 0));
+  KeyTable table(bytes);
+  const uint32_t key = table.enter(domain, own.key);
+  if (const std::string now = table.bytes(); now != bytes && kind == MarkStore::Kind::kImage)
+    ::setxattr(path, KeyTable::kAttribute, now.data(), now.size(), 0);
+  return Pin{own.path, key};
+}
+
+// The pin is a link to the domain's first file. To make it changes the directory, which a dead host
+// can hold up, so nobody waits for that. No VM's name has a tilde.
+Result<Pin> pin_in_directory(const Pin& own, uint64_t domain) {
+  PF_TRY(check_is_mounted(own.path));
+  const std::filesystem::path file(own.path);
+  const std::filesystem::path link = file.parent_path() / fmt::format("~{:016x}", domain);
+  std::error_code error;
+  const std::string first = std::filesystem::read_symlink(link, error).filename();
+  if (!error) {
+    return Pin{file.parent_path() / first,
+               key_of(std::string_view(first).substr(0, first.find('@')))};
+  }
+  errno = error.value();
+  if (errno != ENOENT) return fail_on_storage("reading", link);
+  try {
+    start_library_thread("pf-pin", [link, name = file.filename()] {
+      std::ignore = ::symlink(name.c_str(), link.c_str());
+    }).detach();
+  } catch (const std::system_error&) {
+    return own;  // The domain's next QEMU tries again.
+  }
+  return own;
+}
+
+PinnedStore::PinnedStore(Kind kind, const Pin& own, Find find, Open open)
+    : MarkStore(kind, own.path),
+      own_(own),
+      find_(std::move(find)),
+      open_(std::move(open)),
+      by_own_pin_(open_(own)),
+      store_(by_own_pin_.get()),
+      key_(own.key) {}
+
+// If the place can keep no pin, the store itself says why it can keep no mark.
+Result<> PinnedStore::settle() {
+  if (is_settled_ || is_open()) return {};
+  const Result<Pin> pin = find_(own_);
+  if (!pin) return pin.error().kind == kFailed ? std::unexpected(pin.error()) : Result<>();
+  if (*pin != own_) {
+    by_own_pin_->end_reservation();
+    by_former_pin_ = open_(*pin);
+    key_ = pin->key;
+    store_ = by_former_pin_.get();
+  }
+  is_settled_ = true;
+  return {};
+}
+
+Result<> PinnedStore::probe() {
+  PF_TRY(settle());
+  return store().probe();
+}
+
+Result<MarkStore::Look> PinnedStore::look(uint32_t /*vm*/) {
+  PF_TRY(settle());
+  Look seen = PF_TRY(store().look(key_));
+  seen.mark = seen.mark.with_keys_swapped(own_.key, key_);
+  return seen;
+}
+
+Result<> PinnedStore::lock(uint32_t /*vm*/, bool beside_a_reader) {
+  PF_TRY(settle());
+  return store().lock(key_, beside_a_reader);
+}
+
+void PinnedStore::reserve(uint32_t /*vm*/) {
+  if (settle()) store().reserve(key_);
+}
+
+Result<Mark> PinnedStore::read() {
+  return PF_TRY(store().read()).with_keys_swapped(own_.key, key_);
+}
+
+Result<> PinnedStore::write(const Mark& mark) {
+  return store().write(mark.with_keys_swapped(own_.key, key_));
+}
+
+}  // namespace pageferry::fence
