@@ -3,15 +3,14 @@
 import socket
 import stat
 import subprocess
-import uuid
-from types import SimpleNamespace
 
 import pytest
-from libvirt import EMULATOR, Cloud, Move
+from libvirt import Cloud, Move
 from libvirt.host import QEMU_UID, LibvirtHost
 from libvirt.wiretap import Wiretap
 from qemu import versions
 from rig import wait_until
+from support.libvirt.halted import halted
 from support.released import taken_from
 
 pytestmark = pytest.mark.heavy
@@ -20,11 +19,6 @@ DATA = b"Linux version ".ljust(512, b".") * 2048  # The wiretap knows these word
 TARGETS = ("vda", "vdb")
 DISK = """<disk type='file'><driver name='qemu' type='raw'/><target dev='{target}' bus='virtio'/>
 <source file='{image}'><seclabel model='dac' relabel='no'/></source></disk>"""
-DOMAIN = """<domain type='qemu'><name>db1</name><uuid>{uuid}</uuid><memory unit='MiB'>64</memory>
-<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
-<os><type machine='pc-i440fx-7.2'>hvm</type><loader type='rom'>{firmware}</loader></os>
-<devices><emulator>{emulator}</emulator><controller type='usb' model='none'/>{disks}</devices>
-</domain>"""
 
 
 def images(cloud, host):
@@ -39,15 +33,9 @@ def write_images(cloud, host, data):
 
 def created(cloud, host):
     """A domain with two disks, whose guest only halts."""
-    (firmware := cloud.storage / "firmware").write_bytes(bytes.fromhex("f4ebfd90") * 0x4000)
     write_images(cloud, host, DATA)
     disks = "".join(DISK.format(target=t, image=i) for t, i in zip(TARGETS, images(cloud, host)))
-    text = DOMAIN.format(uuid=uuid.uuid4(), firmware=firmware, emulator=EMULATOR, disks=disks)
-    (xml := cloud.storage / "db1.xml").write_text(text)
-    for member in cloud.members:
-        member.keep_log("db1")
-    host.virsh("create", xml)
-    return SimpleNamespace(cloud=cloud, name="db1")
+    return halted(cloud, host, disks)
 
 
 def copying(domain, source, destination, *flags):

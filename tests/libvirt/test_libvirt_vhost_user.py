@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from libvirt import Cloud, LoadedDomain, Move
+from libvirt import Cloud, LoadedDomain, Move, VirshError
 from libvirt.host import QEMU_UID
 from qemu import versions
 from rig import wait_until
@@ -158,7 +158,7 @@ def test_a_domain_stays_and_runs_while_its_disk_completes_no_request(rig):
     storage.stall()
     alpha.virsh("migrate-setmaxdowntime", domain.name, A_MINUTE_MS)
     Move(domain, alpha, beta).fail()
-    assert "vhost-user disk has completed no request" in alpha.domain_log(domain.name)
+    assert "vhost-user disk has not completed its requests" in alpha.domain_log(domain.name)
     status = json.loads(alpha.agent.cli("status", "db1", "--json").stdout)
     assert status["blackout_ms"] >= 4000  # The vCPUs stood still for the whole wait.
     assert alpha.state(domain.name).startswith("running")
@@ -196,6 +196,9 @@ def test_a_domain_that_was_paused_with_requests_in_flight_stays_until_it_has_run
     alpha.virsh("suspend", domain.name)
     Move(domain, alpha, beta).fail()
     assert "had requests in flight" in alpha.domain_log(domain.name)
+    assert "had requests in flight" in Move(domain, alpha, beta, "--p2p", "--tunnelled").fail()
+    with pytest.raises(VirshError, match="had requests in flight"):
+        alpha.virsh("save", domain.name, cloud.storage / "saved")
 
     alpha.virsh("resume", domain.name)
     storage.server.signal(signal.SIGCONT)

@@ -35,14 +35,16 @@ The tests use the daemon of 7.2, with both movers, and QEMU 7.2 and 10.0. Withou
 **The cure** is [VhostUserDisks](../../../src/vmm/qemu/devices/vhost_user_disks.h). It acts at every stop, so it also covers QEMU's own mover on an adopted host, and `virsh suspend` before a move.
 It kicks each busy queue once, since a vCPU may have been paused just before its own kick.
 
-A backend may never answer, and QEMU's big lock is held meanwhile, so the wait ends when no request has completed for a while.
+A backend may never answer, and QEMU's big lock is held meanwhile, so the wait has a bound.
 
 | stop | bound | then |
 | --- | --- | --- |
-| pageferry's pause | 4 s, within the default `pause_timeout` | The adapter has paused only the vCPUs, ahead of `stop`. It resumes them, and the move fails |
-| Any other | 30 s | A handler of the run state cannot refuse. It cancels QEMU's migration, and both movers refuse the VM until it has run again |
+| pageferry's pause | 4 s in all, within the default `pause_timeout` | The adapter has paused only the vCPUs, ahead of `stop`. It resumes them, and the move fails |
+| Any other | 30 s for each request | A handler of the run state cannot refuse. It cancels QEMU's migration, and both movers refuse the VM until it has run again |
 
 The first version gave a blackout of 4.5 ms for a guest that had stood still for 4 s, since QEMU had announced no stop. The blackout now begins when the vCPUs are paused.
+
+Testers then found [three faults in the drain](faults-of-the-drain.md).
 
 **Other trials with the cure,** on QEMU 7.2 and 10.0 under TCG. With four vCPUs and four queues, a move failed on stalled storage, and four verified moves followed: all 8 missed no block.
 A domain whose daemon had been killed moved without waiting, and its reads went on at the destination, 2 of 2. [The trial with OVS-DPDK](../../decisions/vhost-user.md#evidence) passed again.
@@ -50,7 +52,6 @@ A domain whose daemon had been killed moved without waiting, and its reads went 
 **What is left** is as without pageferry.
 - A domain that was started before its host was adopted has no adapter.
 - If storage stalls for 30 s at a stop and recovers while the VM is still stopped, the daemon panics.
-- `--tls`, or a file that allows clear text, lets QEMU's mover take a VM that was paused with requests in flight.
 
 **Not tried:** KVM, an IOMMU, and SPDK. A backend that offers packed rings is trusted to keep to the protocol, since such a ring has no indices in memory. qemu-storage-daemon offers none.
 

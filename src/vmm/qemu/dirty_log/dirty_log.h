@@ -45,6 +45,8 @@ class DirtyLog {
   Result<> start(bool move_verifies);
   Result<> collect(Spot start, uint64_t length, uint64_t* bitmap);
   void stop();
+  // Has collect() fail with that literal until the next start(). Any thread may call it.
+  void distrust(const char* reason) { guard_.distrust(reason); }
 
   // The adapter's migration is about to start, and no other can.
   void before_save();

@@ -22,6 +22,8 @@ class LogGuard {
 
   // Fails, with the reason, if the log may have missed a write since start().
   Result<> check() const;
+  // Gives check() a reason, which has to be a literal, unless it has one.
+  void distrust(const char* reason);
 
   // The adapter's own migration leaves the marks of the memory backends alone.
   void expect_own_migration(bool expected) { own_migration_ = expected; }
@@ -53,7 +55,6 @@ class LogGuard {
   };
 
   void add_hooks();
-  void distrust(const char* reason);
 
   Linker link_;
   void* guest_address_space_ = link_("address_space_memory");

@@ -127,6 +127,7 @@ void DiskSurvey::identify(block_layer::Image& image, const struct stat& opened, 
 
 Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   std::vector<block_layer::Drive> drives;
+  Traits::Disks disks;
   bool is_waiting = false;
   {
     BigLock lock(qemu_);
@@ -134,6 +135,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
     PF_TRY(is_waiting ? block_layer::check_readable(can_read_rbd)
                       : block_layer::check_can_let_go());
     drives = PF_TRY(block_layer::drives(qemu_));
+    disks = list_others_();
   }
   // Samples can take so long that a description has to go without them, and tell of a reading.
   for (block_layer::Drive& drive : drives) {
@@ -154,7 +156,6 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
   std::vector<Sighting> sightings(images.size());
   run_side_by_side(images.size(),
                    [&](size_t index) { sightings[index] = look_at(*images[index]); });
-  Traits::Disks disks;
   for (auto sighting = sightings.begin(); block_layer::Drive & drive : drives) {
     for (block_layer::Image& image : drive.images) {
       const auto& [opened, has_its_name] = *sighting++;

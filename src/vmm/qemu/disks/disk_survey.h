@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <map>
 #include <mutex>
@@ -19,8 +20,12 @@ namespace pageferry::qemu {
 // of them. It must never be destroyed.
 class DiskSurvey {
  public:
+  // Gives the disks that QEMU's block layer does not know. It is called with the big lock.
+  using ListOthers = std::function<Traits::Disks()>;
+
   // With `changes_cds`, a destination offers to take a VM whose CD has other data.
-  DiskSurvey(const Exports& qemu, bool changes_cds) : qemu_(qemu), changes_cds_(changes_cds) {}
+  DiskSurvey(const Exports& qemu, bool changes_cds, ListOthers list_others)
+      : qemu_(qemu), changes_cds_(changes_cds), list_others_(std::move(list_others)) {}
 
   // Of which images it reads samples, unless it has since they last changed.
   enum class Sampling { kNone, kReadOnly, kAll };
@@ -64,6 +69,7 @@ class DiskSurvey {
 
   const Exports& qemu_;
   const bool changes_cds_;
+  const ListOthers list_others_;
   Synchronized<std::map<std::string, Digests>> digests_;  // By the images' names.
   std::mutex comparing_;  // So that a pause waits for a comparison, and does not begin it anew.
   std::map<std::pair<FileVersion, FileVersion>, bool> are_equal_;

@@ -14,8 +14,13 @@ namespace pageferry::qemu {
 // that the VM has. Its methods take QEMU's big lock.
 class Disks {
  public:
-  Disks(const Exports& qemu, Monitor& monitor, const Ram& ram, bool managed)
-      : qemu_(qemu), monitor_(monitor), ram_(ram), managed_(managed) {}
+  Disks(const Exports& qemu, Monitor& monitor, const Ram& ram, bool managed,
+        DiskSurvey::ListOthers list_others)
+      : qemu_(qemu),
+        monitor_(monitor),
+        ram_(ram),
+        managed_(managed),
+        survey_(qemu, /*changes_cds=*/managed, std::move(list_others)) {}
 
   // Notes what the VM has started with.
   Result<> open();
@@ -54,7 +59,7 @@ class Disks {
   Inventory started_with_;
   Inventory present_;
   std::set<std::string> changed_earlier_;
-  DiskSurvey survey_{qemu_, /*changes_cds=*/managed_};
+  DiskSurvey survey_;
   Traits::Disks leaving_;
   std::set<std::string> changed_cds_;  // By their addresses.
 };
