@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from qemu.versions import QEMU
 from support.counting import Counting
+from support.images import drive, image
+from support.shims import preloading
 
 pytestmark = pytest.mark.heavy
 
@@ -42,3 +44,12 @@ def test_a_dry_run_promises_nothing_while_the_monitor_is_silent(rig, a, b):
             reader.read()
     assert not forecast.fits and "QEMU's monitor does not answer" in forecast.obstacles[0]
     assert a.dry_run("db1", b).fits
+
+
+def test_a_dry_run_asks_the_monitor_while_the_disks_are_slow(rig, a, b):
+    disk = drive(image(rig))
+    (switch := rig.directory / "slow").touch()
+    a.wrapper = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=switch, HOLD_SAMPLES=1)
+    Counting(rig, a, QEMU, *disk, *NVME.split())
+    Counting(rig, b, QEMU, *disk, incoming=True)
+    assert "QEMU cannot migrate the VM: " in a.dry_run("db1", b).obstacles[0]

@@ -4,18 +4,17 @@
 
 namespace pageferry::qemu {
 
-std::optional<Result<>> Errand::run_in_time(const char* name, Duration patience,
-                                            std::move_only_function<Result<>()> check) {
-  auto ends_in = [this](Duration time) {
-    return under_way_.wait_for(time) == std::future_status::ready;
-  };
-  if (!under_way_.valid() || ends_in(0s)) {
-    std::packaged_task<Result<>()> task(
-        [check = std::move(check)]() mutable { return catching([&] { return check(); }); });
-    under_way_ = task.get_future();
-    if (!start_thread(name, std::move(task))) return std::nullopt;
-  }
-  if (!ends_in(patience)) return std::nullopt;
+void Errand::begin(const char* name, std::move_only_function<Result<>()> check) {
+  if (under_way_.valid() && under_way_.wait_for(0s) != std::future_status::ready) return;
+  std::packaged_task<Result<>()> task(
+      [check = std::move(check)]() mutable { return catching([&] { return check(); }); });
+  under_way_ = task.get_future();
+  if (!start_thread(name, std::move(task))) under_way_ = {};
+}
+
+std::optional<Result<>> Errand::await(Instant deadline) {
+  if (!under_way_.valid() || under_way_.wait_until(deadline) != std::future_status::ready)
+    return std::nullopt;
   return under_way_.get();
 }
 

@@ -13,11 +13,11 @@ namespace pageferry::qemu {
 // spares trouble which a later step would find too. It is for one thread at a time.
 class Errand {
  public:
-  // Runs `check` on a thread of that name, and returns its result. If an earlier check still
-  // runs, it waits for that one instead. Returns nothing if the check has not ended within
-  // `patience`, or if no thread can be had. So `check` may outlive this call.
-  std::optional<Result<>> run_in_time(const char* name, Duration patience,
-                                      std::move_only_function<Result<>()> check);
+  // Runs `check` on a thread of that name, unless an earlier check still runs.
+  void begin(const char* name, std::move_only_function<Result<>()> check);
+  // Returns the result of the check that begin() has started or found. Returns nothing if that has
+  // not ended by the deadline, or if no thread could be had.
+  std::optional<Result<>> await(Instant deadline);
 
  private:
   std::future<Result<>> under_way_;
