@@ -46,11 +46,16 @@ bool is_same_file(const ImageTraits& here, const ImageTraits& there) {
 }
 
 bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
-  if (here.inode == 0 || there.inode == 0) return true;
+  if (here.inode == 0 || there.inode == 0) {
+    return here.digest == 0 || there.digest == 0 || here.file_bytes != there.file_bytes ||
+           here.digest == there.digest;
+  }
   // What others write to the one file would never reach the other.
   const bool are_local = !here.storage.empty() && !there.storage.empty();
   if (here.is_shared && are_local && !has_same_inode(here, there)) return false;
   if (here.is_writable && there.modified_ns < here.modified_ns) return false;
+  // A file of the destination's own that is merely newer may as well be empty.
+  if (here.is_writable && here.digest == 0 && !there.storage.empty()) return false;
   if (!here.is_writable && !here.is_shared && !there.is_shared) {
     if (here.is_being_read || there.is_being_read) return false;
     if (here.data_digest != 0 && there.data_digest != 0)
@@ -61,8 +66,31 @@ bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
 }
 
+// A host may keep its copy of a base on a network file system, where only samples of it are read.
+bool has_same_samples(const ImageTraits& here, const ImageTraits& there) {
+  const bool are_hashed = here.data_digest != 0 && there.data_digest != 0;
+  return !are_hashed && !here.is_being_read && !there.is_being_read &&
+         here.file_bytes == there.file_bytes && here.digest != 0 && here.digest == there.digest;
+}
+
+// Nova runs mkswap or mkfs on each host for the base of a swap or an ephemeral disk, so those
+// differ in their UUIDs, and it has no way to copy them along.
+bool is_novas_blank_base(const ImageTraits& image) {
+  const std::string_view name = std::string_view(image.name).substr(image.name.rfind('/') + 1);
+  auto is_sized = [&](std::string_view kind) {
+    return name.starts_with(kind) && name.find_first_of("0123456789") == kind.size();
+  };
+  return is_sized("swap_") || is_sized("ephemeral_");
+}
+
+bool is_copied(const DiskTraits& source, const DiskTraits& destination) {
+  return source.is_copied && destination.is_copied;
+}
+
 bool has_same_chain(const DiskTraits& source, const DiskTraits& destination) {
-  if (source.images.size() != destination.images.size()) return false;
+  const bool are_as_deep = source.images.size() == destination.images.size();
+  if (is_copied(source, destination)) return are_as_deep || !source.keeps_bases;
+  if (!are_as_deep) return false;
   for (size_t level = 1; level < source.images.size(); ++level) {
     const ImageTraits &here = source.images[level - 1], &there = destination.images[level - 1];
     // An image has one header, so one of the two has read it before it was changed.
@@ -104,24 +132,35 @@ void DiskTraits::parse_details(const std::string& text) {
   DiskTraits disk = *this;
   words >> disk.takes_another_cd;
   for (ImageTraits& image : disk.images) words >> std::quoted(image.storage);
-  if (words) *this = std::move(disk);
+  if (!words) return;
+  words >> disk.keeps_bases;  // fa98b1fa does not say.
+  *this = std::move(disk);
 }
 
 std::string DiskTraits::details() const {
   std::ostringstream words;
   words << takes_another_cd;
   for (const ImageTraits& image : images) words << ' ' << std::quoted(image.storage);
+  words << ' ' << keeps_bases;
   return words.str();
 }
 
+bool needs_comparing(const DiskTraits& source, const DiskTraits& destination, size_t level) {
+  if (!is_copied(source, destination)) return true;
+  return level > 0 && source.keeps_bases &&
+         !(is_novas_blank_base(source.images[level]) &&
+           is_novas_blank_base(destination.images[level]));
+}
+
 Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination) {
-  if (!source.is_copied && !has_same_chain(source, destination)) {
+  const bool copied = is_copied(source, destination);
+  if (!has_same_chain(source, destination)) {
     return fail(kRefused,
                 "a disk is {} at the source, and {} at the destination. Start the destination "
                 "anew, with the VM's present images",
                 chain_of(source), chain_of(destination));
   }
-  bool may_be_larger = source.is_raw || source.is_copied;
+  bool may_be_larger = source.is_raw || copied;
   if (may_be_larger ? destination.bytes < source.bytes : destination.bytes != source.bytes) {
     return fail(kRefused,
                 "the size of the disk {} is {} at the source, and {} at the destination. Start the "
@@ -129,7 +168,7 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                 source.images[0].name, source.bytes, destination.bytes);
   }
   size_t levels = std::min(source.images.size(), destination.images.size());
-  for (size_t level = source.is_copied ? 1 : 0; level < levels; ++level) {
+  for (size_t level = copied ? 1 : 0; level < levels; ++level) {
     const ImageTraits &here = source.images[level], &there = destination.images[level];
     if (is_same_file(here, there)) continue;
     if (here.is_replaced) {
@@ -138,14 +177,22 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                   "another: {}. Put the old file back, or stream, copy or eject the disk",
                   here.name);
     }
-    if (!source.is_copied && here.inode == 0 && is_on_other_storage(here, there)) {
+    if (!needs_comparing(source, destination, level)) continue;
+    if (here.inode == 0 && is_on_other_storage(here, there)) {
       return fail(kRefused,
                   "the destination has another volume than the VM: {} instead of {}. Give it the "
                   "source's {}",
                   there.storage, here.storage, here.name);
     }
     bool may_change = here.is_writable && !source.is_at_rest;
-    if (source.is_copied || may_change || may_be_copy(here, there)) continue;
+    if (may_change || may_be_copy(here, there) || (copied && has_same_samples(here, there)))
+      continue;
+    if (here.inode == 0) {
+      return fail(kRefused,
+                  "the destination has another volume than the VM: {} has other data than the "
+                  "source's {}. Give it the VM's own volume",
+                  there.name, here.name);
+    }
     if (here.is_being_read || there.is_being_read) {
       if (!source.is_at_rest) continue;
       return fail(kRefused,

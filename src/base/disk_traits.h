@@ -17,7 +17,8 @@ struct ImageTraits {
   bool is_writable = false;
   bool is_shared = false;    // Its device lets others write it, so it may change at any time.
   bool is_replaced = false;  // Its name has come to stand for another file.
-  // These are 0 unless it is a regular file.
+  // These are 0 unless it is a regular file. But a device that has been sampled in the pause has a
+  // digest, and the length over which the samples are spread.
   uint64_t inode = 0;
   uint64_t file_bytes = 0;
   int64_t modified_ns = 0;
@@ -34,14 +35,15 @@ struct ImageTraits {
 struct DiskTraits {
   static std::optional<DiskTraits> parse(const std::string& text);
   std::string text() const;
-  // `takes_another_cd` and each `storage`. b1b81e6d parses no further field in text(), so these
-  // have a line of their own. Details that do not fit the images are passed over.
+  // `takes_another_cd`, each `storage` and `keeps_bases`. Releases parse no further field in
+  // text(), so these have a line of their own. Details that do not fit the images are passed over.
   void parse_details(const std::string& text);
   std::string details() const;
 
   uint64_t bytes = 0;
   bool is_raw = false;              // Or LUKS. It is as large as its storage happens to be.
-  bool is_copied = false;           // To the destination, along with the move.
+  bool is_copied = false;           // From this source, or to this destination, with the move.
+  bool keeps_bases = false;         // That copy may be of the top image alone.
   bool is_at_rest = false;          // The VMM has written all that it will.
   bool takes_another_cd = false;    // The VMM would tell the guest that its CD has been changed.
   std::vector<ImageTraits> images;  // The top one first. There is at least that.
@@ -51,6 +53,10 @@ struct DiskTraits {
 
 // The same number on two hosts' own file systems does not count.
 bool has_same_inode(const ImageTraits& here, const ImageTraits& there);
+
+// Whether the destination's image at that level has to hold the source's data by itself, since no
+// mirror between these two brings it.
+bool needs_comparing(const DiskTraits& source, const DiskTraits& destination, size_t level);
 
 // Fails if the guest would read other data at the destination, as far as these tell.
 Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination);

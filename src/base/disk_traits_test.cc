@@ -77,7 +77,65 @@ TEST_F(SameDisk, IsOnNoOtherVolumeUnlessItIsCopied) {
   destination.images[0].storage = "scsi:naa.2";
   EXPECT_FALSE(fits());
   source.is_copied = true;
+  EXPECT_FALSE(fits()) << "the copy went elsewhere";
+  destination.is_copied = true;
   EXPECT_TRUE(fits());
+}
+
+TEST_F(SameDisk, HasTheSameSamplesIfItIsADeviceWithoutAnIdentity) {
+  source.images = {{.name = "/dev/drbd0", .is_writable = true, .file_bytes = 64, .digest = 7}};
+  destination = source;
+  EXPECT_TRUE(fits());
+  destination.images[0].digest = 0;
+  EXPECT_TRUE(fits()) << "fa98b1fa reads no samples of a device";
+  destination.images[0].digest = 8;
+  EXPECT_FALSE(fits());
+}
+
+struct CopiedDisk : SameDisk {
+  CopiedDisk() {
+    source.is_copied = source.keeps_bases = destination.is_copied = true;
+    destination.images[0].backing_name = "elsewhere";
+    for (ImageTraits& image : destination.images) image.inode += 100, --image.modified_ns;
+    source.images[1].data_digest = 5;
+    destination.images[1].data_digest = 6;
+  }
+};
+
+TEST_F(CopiedDisk, NeedsTheSameBaseUnlessThatIsCopiedToo) {
+  EXPECT_FALSE(fits());
+  destination.images[1].data_digest = 5;
+  EXPECT_TRUE(fits());
+  destination.images.pop_back();
+  EXPECT_FALSE(fits());
+  source.keeps_bases = false;
+  EXPECT_TRUE(fits());
+}
+
+TEST_F(CopiedDisk, GoesBySamplesOfABaseOnANetworkFileSystem) {
+  destination.images[1].data_digest = 0;
+  EXPECT_TRUE(fits());
+  ++destination.images[1].digest;
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(CopiedDisk, MayHaveAnotherBaseIfNovaMakesThatOnEachHost) {
+  auto fits_with = [&](const char* name) {
+    source.images[1].name = destination.images[1].name = name;
+    return fits();
+  };
+  EXPECT_TRUE(fits_with("/var/lib/nova/instances/_base/swap_512"));
+  EXPECT_TRUE(fits_with("/var/lib/nova/instances/_base/ephemeral_10_40d1d2c"));
+  EXPECT_FALSE(fits_with("/var/lib/nova/instances/_base/40d1d2c"));
+  EXPECT_FALSE(fits_with("/swap_1/swap_service.img"));
+}
+
+TEST_F(CopiedDisk, KeepsItsBasesOnlyIfItsDetailsSaySo) {
+  const Traits traits{.disks = {{"00:02", source}}};
+  EXPECT_EQ(Traits::parse(traits.text()), traits);
+  DiskTraits released = overlay_on_a_base();
+  released.parse_details(R"(0 "local:a" "local:b")");
+  EXPECT_TRUE(released.images[1].storage == "local:b" && !released.keeps_bases);
 }
 
 TEST_F(SameDisk, IsNotKnownByAnInodeOfAnotherHostsOwnFileSystem) {

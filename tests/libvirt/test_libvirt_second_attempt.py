@@ -79,7 +79,6 @@ def test_but_not_by_xml_that_names_another_disk(rig):
     await_domain(cloud, beta, wrong)
     alpha.agent.retry("db1")
     wait_until(lambda: NO_COPY in beta.domain_log("db1"), "the load to fail")
-    beta.virsh("destroy", "db1")
     bring_back(domain, alpha, beta)
 
 

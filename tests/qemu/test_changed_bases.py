@@ -70,6 +70,38 @@ def test_a_base_that_is_opened_for_a_touch_is_read_again_before_the_pause(rig, a
         assert finish(a, b) == "completed" and holds_the_write(arriving)
 
 
+@pytest.fixture(params=["on disk", "on tmpfs"])
+def folder(rig, request):
+    (folder := rig.directory / "bases").mkdir()
+    if request.param == "on tmpfs":
+        subprocess.run(["mount", "-ttmpfs", "none", folder], check=True)
+        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", folder], check=True))
+    return folder
+
+
+@pytest.mark.parametrize("when", ["before the move", "in precopy"])
+def test_a_store_into_a_page_of_a_base_that_was_dirty_already_is_seen(rig, a, b, folder, when):
+    (base := folder / "base").write_bytes(b"\x5A" * (16 * MiB))
+    own, top = shutil.copy(base, folder / "own"), image(rig, "-b", base, "-Fraw")
+    with open(own, "r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    mapping[100 << 10] = 0x5A
+    leaving = Counting(rig, a, QEMU, *drive(top))
+    on_own = drive(f"{top},backing.driver=raw,backing.file.filename={own}")
+    arriving = Counting(rig, b, QEMU, *on_own, incoming=True)
+    if when == "in precopy":
+        in_precopy(a, b)
+    wait_until(lambda: not is_reading(arriving), "the base to be read")
+    mapping[100 << 10] = 1
+    if when == "in precopy":
+        a.switch_over("db1")
+    else:
+        mapping.close()
+        a.migrate("db1", b)
+    assert a.wait("db1").outcome == "failed"
+    leaving.await_counting()
+
+
 def test_an_ejected_image_is_closed_before_all_of_it_has_been_read(rig, a):
     """The image is a qcow2 whose table gives each cluster the same data, so it takes hours."""
     file = image(rig, "-ocluster_size=2M")

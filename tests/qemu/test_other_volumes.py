@@ -9,8 +9,9 @@ from qemu.versions import QEMU
 from rig import wait_until
 from rig.process import Process
 from support.counting import Counting
-from support.images import holds_the_write, move, write
+from support.images import finish, holds_the_write, in_precopy, move, write
 from support.known import known_issue, the_known_issue
+from support.qemu.images import NO_COPY
 
 pytestmark = pytest.mark.heavy
 
@@ -32,16 +33,17 @@ def raw(file):
     return "-drive", f"file={file},format=raw,if=virtio,id=disk"
 
 
-def test_nbd_exports_are_told_apart(rig, a, b):
-    def served(name):
-        (file := rig.directory / name).write_bytes(bytes(1 << 20))
-        socket, ready = file.with_suffix(".sock"), file.with_suffix(".pid")
-        server = ["qemu-nbd", "-fraw", "-te4", "-x", name, "-k", socket, "--pid-file", ready, file]
-        rig.adopt(Process(server, rig.directory / "storage.log"))
-        wait_until(ready.exists, "the storage")
-        return raw(f"nbd+unix:///{name}?socket={socket}")
+def served(rig, name, export):
+    (file := rig.directory / name).write_bytes(bytes(1 << 20))
+    socket, ready = file.with_suffix(".sock"), file.with_suffix(".pid")
+    server = ["qemu-nbd", "-fraw", "-te4", "-x", export, "-k", socket, "--pid-file", ready, file]
+    rig.adopt(Process(server, rig.directory / "storage.log"))
+    wait_until(ready.exists, "the storage")
+    return raw(f"nbd+unix:///{export}?socket={socket}")
 
-    here, other = served("ours"), served("theirs")
+
+def test_nbd_exports_are_told_apart(rig, a, b):
+    here, other = served(rig, "ours", "ours"), served(rig, "theirs", "theirs")
     (link := rig.directory / "link").symlink_to("ours.sock")
     own = raw(f"nbd+unix:///ours?socket={link}")
     assert_moves_only_to_its_own(rig, a, b, here, other, own, "nbd:theirs instead of nbd:ours")
@@ -89,11 +91,33 @@ def loop_devices(tmp_path):
     subprocess.run(["losetup", "--detach", *devices], check=True)
 
 
-@known_issue("a volume without an identity passes for any other of its size")
 def test_loop_devices_of_one_size_are_told_apart(rig, a, b, loop_devices):
     here, other = map(raw, loop_devices)
-    write(Counting(rig, a, QEMU, *here))
-    arriving = Counting(rig, b, QEMU, *other, incoming=True)
+    assert_moves_only_to_its_own(rig, a, b, here, other, here, "has other data than the source's")
+
+
+def test_a_device_without_an_identity_may_be_reached_as_its_file(rig, a, b, loop_devices, tmp_path):
+    here, other, own = map(raw, [loop_devices[0], tmp_path / "theirs", tmp_path / "ours"])
+    assert_moves_only_to_its_own(rig, a, b, here, other, own, "has other data than the source's")
+
+
+def test_a_newer_file_is_no_copy_of_one_that_was_written_in_precopy(rig, a, b):
+    for file in (ours := rig.directory / "ours"), (theirs := rig.directory / "theirs"):
+        file.write_bytes(bytes(1 << 20))
+    leaving = Counting(rig, a, QEMU, *raw(ours))
+    arriving = Counting(rig, b, QEMU, *raw(theirs), incoming=True)
+    in_precopy(a, b)
+    write(leaving)
+    theirs.touch()
+    a.switch_over("db1")
+    assert finish(a, b) == "failed" and NO_COPY in arriving.log.read_text()
+    leaving.await_counting()
+
+
+@known_issue("a network volume without an identity passes for any other of its size")
+def test_nbd_exports_without_names_are_told_apart(rig, a, b):
+    write(Counting(rig, a, QEMU, *served(rig, "ours", export="")))
+    arriving = Counting(rig, b, QEMU, *served(rig, "theirs", export=""), incoming=True)
     outcome = a.wait(a.migrate("db1", b).id).outcome
     with the_known_issue():
         assert outcome == "failed" or holds_the_write(arriving)

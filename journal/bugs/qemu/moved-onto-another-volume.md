@@ -1,6 +1,6 @@
 # A VM was moved onto another volume of the same size
 
-**Partly fixed.** The fix is for volumes that have an identity, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage.
+**Partly fixed.** The fix is for volumes that have an identity and for all block devices, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage. A block device without an identity adds 32 reads on each host to the pause, for at most 0.5 s on each.
 
 **How it showed.** A move onto another NBD export or RBD image completed, and the guest read other data. A stale `/dev/sdX` in the destination's XML could reach another tenant's volume. Two hosts' own files passed too if they had one inode number, which is likely on hosts that were installed alike. So did a host's own copy of a shareable volume that differed between the samples.
 
@@ -23,8 +23,14 @@
 | A file's time of birth | Hosts that were cloned from one disk share it |
 | Put the identity into the idle `digest` | A file's identity has no idle field there. The last release passes over a line that it does not know, so the identities have their own |
 
+**Block devices without an identity,** such as a LUN of tgt, DRBD or a loop device, still passed for any other of their size, as an independent test showed. The source now samples such a device once it has written all that it will, and the destination reads the same places of whatever it has there, past its own cache. Each read has a thread of its own, so storage that hangs costs 0.5 s and the comparison, and not the move.
+
+**A newer file.** The source has no samples of a file that the guest has written since the last description, so any newer file of that length passed for a copy, even an empty one. On the destination's own file system such a file must now have the source's very time, as `cp -p` gives it. Sampling every written file in the pause would have made all pauses longer.
+
+**Still open:** QEMU's own iSCSI, Gluster and NBD clients. They have no descriptor, and a read through QEMU holds its big lock and cannot be given up. An idle guest whose storage hangs, which can leave its host today, would freeze in the pause.
+
 **A slip.** QEMU writes no slash before `?socket=` if an export has no name, and the first parser took the socket's path for the name. A test with a socket for each host was refused.
 
-**Not shown.** Block devices were tried only against a model of sysfs, in `src/os/storage_identity_test.cc`. [What cannot be seen](../../decisions/comparing-disks.md) is listed with the design.
+**Not shown.** Block devices with an identity were tried only against a model of sysfs, in `src/os/storage_identity_test.cc`. [What cannot be seen](../../decisions/comparing-disks.md) is listed with the design.
 
 **Tests.** `tests/qemu/test_other_volumes.py`, and the last tests of a shareable volume in `tests/qemu/test_qemu_image_limits.py`.

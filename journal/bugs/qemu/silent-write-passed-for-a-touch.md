@@ -16,6 +16,8 @@
 
 `touch` opens the file for writing. So that this does not fail a move at its pause, a thread waits for the events and begins the reading at once. At first it woke only for a write or a close, so a `utime` of a file on which QEMU got no lease was left to the pause. It now looks at every event. It does so for an hour after the last description, since nothing ends the watch of a dry run.
 
-**Still unseen.** A store through a mapping into a page that is already dirty changes no time. It passes while its writer keeps the mapping.
+**A store into a page that is dirty already** changes no time. A review proposed to refuse any base that somebody has open for writing. That would strand VMs for a holder that writes nothing, and a trial of twelve cases showed that it is not needed on ext4: the reading has `O_DIRECT`, which writes dirty pages back, so the next store faults and changes the time. All six cases on tmpfs moved onto other data, since tmpfs writes nothing back.
+
+So each reading now begins with `fdatasync`, for the file systems without `O_DIRECT`. A base on tmpfs is read anew for each move, and once more for the pause if QEMU gets no lease on it. If that takes over a second, the VM stays.
 
 **Tests.** `tests/qemu/test_changed_bases.py`.

@@ -46,6 +46,12 @@ bool is_on_a_network(const Fd& file) {
   return ::fstatfs(file.get(), &about) == 0 && std::ranges::count(kTypes, about.f_type) > 0;
 }
 
+// Elsewhere a store through a mapping changes the file's time once its page has been written back.
+bool hides_stores(const Fd& file) {
+  struct statfs about{};
+  return ::fstatfs(file.get(), &about) == 0 && about.f_type == TMPFS_MAGIC;
+}
+
 std::string path_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
 std::string path_of(const Fd& file) { return path_of(file.get()); }
 
@@ -196,9 +202,18 @@ void BaseReader::watch(const block_layer::Image& image) {
                                        kWriteEvents | IN_ATTRIB);
     Watch& known = watches.by_name[image.traits.name];
     struct stat file{};
-    if (id != known.id && ::fstat(image.file.get(), &file) == 0)
-      known = {.id = id, .version = version_of(file), .kind = image.kind};
+    if (id == known.id || ::fstat(image.file.get(), &file) != 0) return;
+    known = {.id = id, .version = version_of(file), .kind = image.kind};
+    if (hides_stores(image.file)) forget(image.traits.name);  // A writer may have come and gone.
   });
+}
+
+void BaseReader::forget(const std::string& name) {
+  if (auto known = find(name)) known->version.store({});
+}
+
+void BaseReader::forget_if_mapped(const block_layer::Image& image) {
+  if (hides_stores(image.file) && may_have_a_writer(image.file)) forget(image.traits.name);
 }
 
 void BaseReader::stop_watching() { watches_.store({}); }

@@ -43,6 +43,9 @@ class BaseReader {
   // Lets a hash stand for `version` if the file has only been touched and nobody has had it open
   // for writing. It forgets the hash if the file may have been written.
   void follow(const block_layer::Image& image, const FileVersion& version);
+  // Forgets the hash of a file on tmpfs that somebody may have mapped for writing. A store there
+  // leaves no trace until the writer has gone. Call it before follow().
+  void forget_if_mapped(const block_layer::Image& image);
 
  private:
   struct Reading {
@@ -74,6 +77,7 @@ class BaseReader {
   };
 
   std::shared_ptr<Reading> find(const std::string& name);
+  void forget(const std::string& name);
   std::shared_ptr<Reading> replace(const std::string& name, const FileVersion& version);
   // Whether a descriptor that is no reading's is open on the same file. `guess` is the last such.
   bool is_open_in_qemu(const Fd& file, int& guess);

@@ -14,6 +14,7 @@
 #include "os/poll_until.h"
 #include "os/side_by_side.h"
 #include "os/wait.h"
+#include "vmm/qemu/disks/mirrors.h"
 #include "vmm/qemu/disks/qcow2_revival.h"
 
 namespace pageferry::qemu::block_layer {
@@ -243,11 +244,13 @@ bool lets_others_write(BlockBackend* backend) {
   return (shared & kPermissionToWrite) != 0;
 }
 
-bool is_mirrored(BlockBackend* backend) {
+// Null if no mirror copies that drive.
+BlockDriverState* mirrored_node(BlockBackend* backend) {
   for (BdrvChild* at = qemu().root(backend); at != nullptr; at = qemu().filtered_child(at->node)) {
-    if (driver_of(at->node) == "mirror_top") return true;
+    BdrvChild* below = qemu().filtered_child(at->node);
+    if (below != nullptr && driver_of(at->node) == "mirror_top") return below->node;
   }
-  return false;
+  return nullptr;
 }
 
 // No header of these has the disk's size.
@@ -308,6 +311,7 @@ Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain,
       part.address = fmt::format("{} {} {}", whole.address, level, child->name);
       part.is_flash = whole.is_flash;
       part.traits.is_copied = whole.traits.is_copied;
+      part.traits.keeps_bases = whole.traits.keeps_bases;
       if (level > 0) part.images.push_back({.traits = {.name = whole.images[0].traits.name}});
       part.images.push_back(PF_TRY(image_of(child->node)));
       part.images.back().traits.is_writable = whole.images[level].traits.is_writable;
@@ -410,8 +414,9 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     drive.images[0].traits.is_shared = lets_others_write(backend);
     drive.address = address_of(exports, backend, drive.images[0].traits.name);
     drive.traits.is_raw = is_as_large_as_its_storage(chain[0]->node);
-    drive.traits.is_copied =
-        awaits_vm() ? has_another_writer(chain[0]->node) : is_mirrored(backend);
+    const BlockDriverState* mirrored = mirrored_node(backend);
+    drive.traits.is_copied = awaits_vm() ? has_another_writer(chain[0]->node) : mirrored != nullptr;
+    drive.traits.keeps_bases = drive.traits.is_copied && !mirrors_whole_chain(mirrored);
     drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
     PF_TRY(add_parts(drive, chain, found));
     found.push_back(std::move(drive));

@@ -125,7 +125,7 @@ void DiskSurvey::identify(block_layer::Image& image, const struct stat& opened, 
   }
 }
 
-Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
+Result<Traits::Disks> DiskSurvey::take(Sampling sampling, Purpose purpose) {
   std::vector<block_layer::Drive> drives;
   Traits::Disks disks;
   bool is_waiting = false;
@@ -145,6 +145,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling) {
       const std::optional<FileVersion> version = version_of_base(image);
       if (!version || sampling == Sampling::kNone) continue;
       bases_.watch(image);
+      if (purpose == Purpose::kPause) bases_.forget_if_mapped(image);
       bases_.follow(image, *version);
       bases_.begin(image, *version);
     }
@@ -194,7 +195,7 @@ void DiskSurvey::read_ahead() {
 std::string DiskSurvey::await_bases(Traits::Disks& disks, Instant deadline) {
   std::string unread;
   for (auto& [_, disk] : disks) {
-    if (disk.is_copied) continue;
+    if (disk.is_copied && !disk.keeps_bases) continue;
     for (ImageTraits& image : disk.images) {
       bases_.await(image, deadline);
       if (image.is_being_read) unread = image.name;
@@ -219,7 +220,7 @@ Result<DiskSurvey::Findings> DiskSurvey::take_in_time() {
     } else if (block_layer::has_inactive()) {
       return {};  // A VM that has been saved can move even if this host has lost its storage.
     }
-    return take(sampling);
+    return take(sampling, Purpose::kDescription);
   };
   // QEMU may submit the guest's requests on this thread, and io_uring cancels them if it exits.
   has_thread_ = has_thread_ || start_thread("pf-disks", [this] {

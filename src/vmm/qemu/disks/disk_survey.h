@@ -29,10 +29,12 @@ class DiskSurvey {
 
   // Of which images it reads samples, unless it has since they last changed.
   enum class Sampling { kNone, kReadOnly, kAll };
+  // A description is asked for again and again, until all bases have been read.
+  enum class Purpose { kDescription, kPause };
 
   // Fails with why the VM cannot leave or, in a QEMU that waits for one, why it cannot come.
   // It takes the big lock, but does not hold it while it looks at files.
-  Result<Traits::Disks> take(Sampling sampling);
+  Result<Traits::Disks> take(Sampling sampling, Purpose purpose = Purpose::kPause);
 
   struct Findings {
     Traits::Disks disks;

@@ -3,10 +3,15 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <ranges>
 
 #include "os/wait.h"
+#include "vmm/fence/digest.h"
 #include "vmm/qemu/disks/block_layer.h"
+#include "vmm/qemu/disks/copy_receipt.h"
 #include "vmm/qemu/disks/guest_drives.h"
+#include "vmm/qemu/disks/late_samples.h"
+#include "vmm/qemu/disks/mirrors.h"
 #include "vmm/qemu/hooks/commands.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/inspect/description.h"
@@ -51,9 +56,11 @@ Inventory take_last_inventory(std::span<const char>& state) {
 
 bool has_copy_to_sample(const Traits::Disks& sources, const Traits::Disks& own) {
   return std::ranges::any_of(own, [&](const auto& each) {
-    if (!sources.contains(each.first)) return false;
+    if (!sources.contains(each.first) || !needs_comparing(sources.at(each.first), each.second, 0))
+      return false;
     const ImageTraits &there = sources.at(each.first).images[0], &here = each.second.images[0];
-    return !has_same_inode(here, there) && there.digest != 0 && here.digest == 0;
+    return !has_same_inode(here, there) && there.inode != 0 && there.digest != 0 &&
+           here.digest == 0;
   });
 }
 
@@ -71,10 +78,16 @@ Result<Inventory> take_present_inventory(const Exports& qemu, Monitor& monitor) 
   return take_inventory(qemu, monitor, drives);
 }
 
+Result<std::vector<block_layer::Drive>> list_drives(const Exports& qemu) {
+  BigLock lock(qemu);
+  return block_layer::drives(qemu);
+}
+
 }  // namespace
 
 Result<> Disks::open() {
   PF_TRY(block_layer::check_exports());
+  if (BigLock lock(qemu_); managed_) PF_TRY(block_layer::watch_mirrors());
   survey_.read_ahead();
   if (!managed_) started_with_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   return {};
@@ -124,14 +137,24 @@ Result<> Disks::prepare_to_leave() {
   return {};
 }
 
+Result<> Disks::note_mirror_targets() {
+  for (const block_layer::Drive& drive : PF_TRY(list_drives(qemu_))) {
+    if (drive.traits.is_copied) mirror_targets_.insert(drive.address);
+  }
+  return {};
+}
+
 Result<> Disks::note_present() {
   if (!managed_) present_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   if (leaving_.empty()) return {};
   Traits::Disks at_rest = PF_TRY(survey_.take(DiskSurvey::Sampling::kNone));
   for (auto& [address, disk] : at_rest) {
     disk.is_at_rest = true;
-    disk.is_copied = leaving_[address].is_copied;  // A manager has ended its mirrors by now.
+    // A manager has ended its mirrors by now.
+    disk.is_copied = leaving_[address].is_copied;
+    disk.keeps_bases = leaving_[address].keeps_bases;
   }
+  PF_TRY(sample_at_source(qemu_, at_rest));
   leaving_ = std::move(at_rest);
   return {};
 }
@@ -154,8 +177,39 @@ Disks::Demands Disks::demands(const Traits& lasting) {
   return {bytes + with_trailer(needs), has_changed};
 }
 
+// A receipt says only what the image holds, so it is left even if the VM is then refused.
+Result<std::set<std::string>> Disks::find_copies(const Traits::Disks& sources,
+                                                 std::span<const char> state) const {
+  std::set<std::string> copies;
+  if (std::ranges::none_of(sources | std::views::values, &DiskTraits::is_copied)) return copies;
+  const uint64_t digest = fence::digest_of(std::as_bytes(state));
+  for (const block_layer::Drive& drive : PF_TRY(list_drives(qemu_))) {
+    if (!sources.contains(drive.address) || !sources.at(drive.address).is_copied) continue;
+    const bool has_taken_mirror = mirror_targets_.contains(drive.address);
+    const Fd& top = drive.images[0].file;
+    if (has_taken_mirror) leave_receipt(top, digest);
+    if (has_taken_mirror || has_receipt(top, digest)) copies.insert(drive.address);
+  }
+  return copies;
+}
+
+Result<Traits::Disks> Disks::survey_for(const Traits::Disks& sources, std::span<const char> state) {
+  const std::set<std::string> copies = PF_TRY(find_copies(sources, state));
+  auto take = [&](DiskSurvey::Sampling sampling) -> Result<Traits::Disks> {
+    Traits::Disks disks = PF_TRY(survey_.take(sampling));
+    for (auto& [address, disk] : disks)
+      disk.keeps_bases = disk.is_copied = copies.contains(address);
+    return disks;
+  };
+  Traits::Disks disks = PF_TRY(take(DiskSurvey::Sampling::kReadOnly));
+  if (has_copy_to_sample(sources, disks)) disks = PF_TRY(take(DiskSurvey::Sampling::kAll));
+  PF_TRY(sample_at_destination(qemu_, sources, disks));
+  return disks;
+}
+
 Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
                                                    const Traits& lasting) {
+  const std::span whole_state = state;
   Inventory needs = take_last_inventory(state);
   needs.erase(kReplaced);
   Inventory own = present_;
@@ -163,9 +217,7 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
   PF_TRY(check_same(needs, own));
   PF_TRY(check_same(take_last_inventory(state), own));
   Traits sources = Traits::parse(take_last_inventory(state)[kTraits]), traits = lasting;
-  traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kReadOnly));
-  if (has_copy_to_sample(sources.disks, traits.disks))
-    traits.disks = PF_TRY(survey_.take(DiskSurvey::Sampling::kAll));
+  traits.disks = PF_TRY(survey_for(sources.disks, whole_state));
   // One that has been written since the move began may still have the same data.
   if (!check_can_run(sources, traits)) survey_.await_bases(traits.disks, now() + kPatienceForBases);
   PF_TRY(check_can_run(sources, traits));

@@ -31,6 +31,9 @@ class Disks {
 
   // Refuses disks that QEMU cannot let go of now. Call it while the guest still runs.
   Result<> prepare_to_leave();
+  // For a destination, once a manager has exported the disks that it copies here. It may take those
+  // exports away before the load.
+  Result<> note_mirror_targets();
   // Notes what a source has once it has been saved, or a destination as it begins to wait.
   Result<> note_present();
 
@@ -50,6 +53,12 @@ class Disks {
   void handle_loaded();
 
  private:
+  // The addresses of the disks here that hold what the source's mirrors copied for that state.
+  Result<std::set<std::string>> find_copies(const Traits::Disks& sources,
+                                            std::span<const char> state) const;
+  // This destination's disks, with all that it takes to compare them with those.
+  Result<Traits::Disks> survey_for(const Traits::Disks& sources, std::span<const char> state);
+
   const Exports& qemu_;
   Monitor& monitor_;
   const Ram& ram_;
@@ -61,7 +70,9 @@ class Disks {
   std::set<std::string> changed_earlier_;
   DiskSurvey survey_;
   Traits::Disks leaving_;
-  std::set<std::string> changed_cds_;  // By their addresses.
+  // By their addresses.
+  std::set<std::string> mirror_targets_;
+  std::set<std::string> changed_cds_;
 };
 
 }  // namespace pageferry::qemu

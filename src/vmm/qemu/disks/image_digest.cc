@@ -189,6 +189,7 @@ uint64_t digest_of_samples(const Fd& file, uint64_t bytes) {
 uint64_t digest_of_data(const Fd& file, ImageKind kind,
                         const std::function<bool(uint64_t bytes)>& goes_on) {
   static constexpr std::array<unsigned char, kSectorBytes> kZeros{};
+  ::fdatasync(file.get());  // A store into a page that is dirty already would not change the time.
   Qcow2 image(file, kind.has_base);
   if (!kind.is_qcow2 || !image.read_header()) kind = {};
   // An image hides what its base has beyond its end.

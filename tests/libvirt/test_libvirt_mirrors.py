@@ -1,0 +1,121 @@
+"""A disk that libvirt copies is trusted only where the copy went, and for the images it had."""
+
+import os
+import shutil
+
+import pytest
+import support.libvirt.libvirt_11
+from libvirt import Cloud, Move
+from libvirt.host import QEMU_UID
+from rig import procfs, wait_until
+from rig.units import MiB
+from support.libvirt.basics import held_at_the_offer, moved
+from support.libvirt.halted import halted
+from support.libvirt.second_attempt import (
+    await_domain,
+    await_the_question,
+    hooked,
+    kill_both,
+    xml_of,
+)
+from support.qemu.images import NO_COPY, run
+
+newer_cloud = support.libvirt.libvirt_11.cloud
+pytestmark = pytest.mark.heavy
+
+DISK = """<disk type='file'><driver name='qemu' type='{format}'/><target dev='vda' bus='virtio'/>
+<source file='{file}'><seclabel model='dac' relabel='no'/></source></disk>"""
+OTHER_CHAIN = "with the VM's present images"
+
+
+def create(file, format="qcow2", base=None, pattern=None):
+    file.parent.mkdir(exist_ok=True)
+    run("qemu-img", "create", "-f", format, *(["-Fraw", "-b", base] if base else []), file, "8M")
+    if pattern:  # No sample has these bytes.
+        run("qemu-io", "-f", format, "-c", f"write -P {pattern} 100k 4k", file)
+    shutil.chown(file, QEMU_UID)
+    return file
+
+
+def on_disk(source, file, format="qcow2"):
+    """Returns virsh's flags for a destination that has that image."""
+    text = source.virsh("dumpxml", "--migratable", "db1")
+    before, after = text[: text.index("<disk ")], text[text.index("</disk>") + len("</disk>") :]
+    (xml := file.with_suffix(".xml")).write_text(before + DISK.format(**locals()) + after)
+    return "--xml", xml
+
+
+def assert_same_data(one, other):
+    run("qemu-img", "compare", "-U", one, other)
+
+
+def check_bases(cloud):
+    alpha, beta = cloud.hosts("alpha", "beta")
+
+    def overlay(name, pattern):
+        base = create(cloud.storage / name / "base", "raw", pattern=pattern) if pattern else None
+        return create(cloud.storage / name / "top", base=base)
+
+    first = overlay("first", 1)
+    domain = halted(cloud, alpha, DISK.format(file=first, format="qcow2"))
+    other, flat, same = overlay("other", 2), overlay("flat", None), overlay("same", 1)
+    for top, why in (other, NO_COPY), (flat, OTHER_CHAIN):
+        assert why in Move(domain, alpha, beta, "--copy-storage-inc", *on_disk(alpha, top)).fail()
+    moved(domain, alpha, beta, "--copy-storage-inc", *on_disk(alpha, same)).by_pageferry()
+    moved(domain, beta, alpha, "--copy-storage-all", *on_disk(beta, other)).by_pageferry()
+    assert_same_data(first, other)
+
+
+def test_a_copy_of_the_top_image_alone_needs_the_same_base(rig):
+    check_bases(Cloud(rig))
+
+
+def test_a_copy_of_the_top_image_alone_needs_the_same_base_under_libvirt_11(newer_cloud):
+    check_bases(newer_cloud)
+
+
+def kept_after_a_copy(cloud, alpha, beta, own, copy, format):
+    domain = halted(cloud, alpha, DISK.format(file=own, format=format))
+    with open(procfs.descriptors(alpha.qemu("db1"), "memory-backend")[0], "r+b") as memory:
+        os.pwrite(memory.fileno(), b"\1" * (32 * MiB), 16 * MiB)  # So that precopy lasts.
+    held_at_the_offer(domain, alpha, beta, "--copy-storage-all", *on_disk(alpha, copy, format))
+    kill_both(alpha, beta)
+
+
+def retries_on(cloud, alpha, beta, copy, file):
+    """Returns whether a QEMU that has `file` in place of the copy takes the domain."""
+    await_the_question(alpha)
+    text = xml_of(beta, "migrate").read_text().replace(str(copy), str(file))
+    (xml := cloud.storage / "retry.xml").write_text(text)
+    await_domain(cloud, beta, xml)
+    refusals = beta.domain_log("db1").count(NO_COPY)
+    alpha.agent.retry("db1")
+
+    def is_refused():
+        return beta.domain_log("db1").count(NO_COPY) > refusals
+
+    wait_until(lambda: is_refused() or alpha.agent.status("db1").outcome, "the attempt to end")
+    return alpha.agent.status("db1").outcome == "completed"
+
+
+def test_a_retry_takes_the_image_that_got_the_copy_and_no_older_one(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    base = create(cloud.storage / "base", "raw", pattern=2)
+    old = create(cloud.storage / "old", base=base, pattern=1)
+    own = create(cloud.storage / "own", base=base, pattern=3)
+    copy = create(cloud.storage / "copy")
+    kept_after_a_copy(cloud, alpha, beta, own, copy, "qcow2")
+    assert not retries_on(cloud, alpha, beta, copy, old)
+    assert retries_on(cloud, alpha, beta, copy, copy)
+    assert_same_data(own, copy)
+
+
+def test_a_retry_refuses_a_copy_that_was_made_anew_until_it_has_the_data_again(newer_cloud):
+    alpha, beta = hooked(cloud := newer_cloud, "alpha", "beta")
+    own, copy = create(cloud.storage / "own", "raw"), create(cloud.storage / "copy", "raw")
+    run("qemu-io", "-fraw", "-c", "write 0 4k", own)
+    kept_after_a_copy(cloud, alpha, beta, own, copy, "raw")
+    copy.write_bytes(bytes(copy.stat().st_size))
+    assert not retries_on(cloud, alpha, beta, copy, copy)
+    shutil.copy(own, copy)
+    assert retries_on(cloud, alpha, beta, copy, copy)
