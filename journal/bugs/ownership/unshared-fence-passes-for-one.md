@@ -19,6 +19,8 @@ Now the agent keeps a record that it has left to the fence. Once the machine is 
 | The rule of `pageferry run`, for which any image without a later entry is suspect | Nova makes a local disk anew in an evacuation, and that would have needed an operator's word |
 | Any fresh saved state | A domain that its next host has saved at a shutdown would have needed one too |
 
+At first it also refused a start at the source while the move was open there and had handed nothing over, whose saved state is fresh for that very reason. Four older tests caught that.
+
 It costs such a boot a second wait of 3 s, and the refusal comes after QEMU has opened the disks.
 
 **What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host.
