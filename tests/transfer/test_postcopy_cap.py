@@ -7,7 +7,7 @@ import pytest
 from rig import wait_until
 from support import ENDLESS, assert_moved, assert_runs_on, spec
 from support.relay import Relay, final_memory
-from support.transfer.postcopy_cap import LOADER, Move, held
+from support.transfer.postcopy_cap import GBIT, LOADER, Move, held
 
 CAP = dict(max_postcopy_s=0.25)
 
@@ -64,6 +64,15 @@ def test_a_dry_run_says_how_long_queries_and_writers_would_be_slow(rig, a, b):
     assert capped["slow_s"] == 0.1 and capped["throttled_s"] > 0 and capped["fits"]
     refused = predict("--max-postcopy", "100ms", "--no-throttle")
     assert not refused["fits"] and "over the cap" in refused["obstacles"][0]
+
+
+def test_the_cap_counts_memory_that_is_put_back_behind_a_pass(simulate):
+    """At some of these speeds, a lap frees all that was set aside just after a pass has left it."""
+    for ops_per_s in range(4000, 9000, 500):
+        loader = dict(LOADER, ops_per_s=ops_per_s)
+        capped = spec("8MiB", "4KiB", [loader], dirty_log=True, max_postcopy_ms=250)
+        (vm,) = simulate(capped, link=dict(gbit=GBIT))
+        assert vm["postcopy_s"] <= 0.25 and vm["throttled_s"] > 0, ops_per_s
 
 
 def test_the_deadline_lifts_the_throttle(rig, a, b):
