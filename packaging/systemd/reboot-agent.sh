@@ -8,10 +8,11 @@ ask() {
     ${ASK_OPTIONS:-} --every "${ASK_EVERY_S:-5}" "$1"
 }
 
-# Only once in each boot, since a restart in mid-patch must not give the grant back.
+# Once in each boot, this gives back the grant of an earlier one. A grant of this boot may be that
+# of a person or of another reboot agent, who is about to use it.
 steady=$RUNTIME_DIRECTORY/steady
 if [ ! -e "$steady" ]; then
-  ask steady-state
+  ask rollout/steady-state
   : >"$steady"
 fi
 

@@ -9,8 +9,8 @@ pageferry_library(fleet
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 
 pageferry_test(fleet
-  SOURCES clocks_test.cc drain_test.cc fate_test.cc mishap_test.cc nova_test.cc rollout_test.cc
-    witness_test.cc)
+  SOURCES call_off_test.cc clocks_test.cc drain_test.cc fate_test.cc mishap_test.cc nova_test.cc
+    rollout_test.cc witness_test.cc)
 
 add_subdirectory(planner)
 add_subdirectory(host_client)

@@ -7,7 +7,7 @@ import pytest
 from rig import wait_until
 from rig.process import Process
 from support import ROOT
-from support.fleets import give_back, patch, start_fleet, status
+from support.fleets import await_grant, give_back, patch, start_fleet, status
 
 pytestmark = pytest.mark.heavy
 
@@ -76,6 +76,19 @@ def test_a_host_whose_grant_went_back_during_its_patch_is_not_rebooted(rig):
     patch(b)
     assert agent.wait() == 0 and (run / "reboots").exists()
     assert not a.vmms.needed()
+
+
+def test_its_start_does_not_give_back_a_grant_that_somebody_else_holds(rig):
+    plane, a = start_fleet(rig, {"a": []})
+    await_grant(a)
+    agent, _ = start_reboot_agent(rig, a, 1)
+    await_words(agent, "no rollout has given it a turn")
+    assert plane.hosts()["a"]["state"] == "STATE_REBOOTING"
+
+    agent.kill()
+    a.reboot()
+    start_reboot_agent(rig, a, 2)
+    wait_until(lambda: plane.hosts()["a"]["state"] == "STATE_READY", "a's return", every=0.1)
 
 
 def test_a_host_takes_no_grant_from_a_planner_of_another_cell(rig):

@@ -126,6 +126,8 @@ void Uplink::obey(const v1::Orders& orders, Instant answered) {
     if (started) under_way_[started->id()] = started->vm();
     if (!started) not_started_.push_back(failure_to_start(request, started.error()));
   }
+  // This is refused once the VM has been handed over, and the move then has to go on.
+  for (const std::string& id : orders.cancel()) std::ignore = control_.cancel(id);
   // This is refused only when it is no longer needed.
   for (const std::string& vm : orders.switch_over()) std::ignore = control_.switch_over(vm);
 }

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "agent/config/config.h"
@@ -15,6 +16,7 @@
 #include "net/certs.h"
 #include "net/endpoint.h"
 #include "net/openssl.h"
+#include "os/reboot_notice.h"
 
 namespace pageferry::fleet {
 namespace {
@@ -27,8 +29,9 @@ constexpr auto kTimeToAnswer = 20s;
 struct Request {
   std::filesystem::path config = "/etc/pageferry/agent.toml";
   std::string path;
-  uint16_t port = 0;  // 0: one above each planner's own.
-  int every_s = 0;    // 0: ask once.
+  uint16_t port = 0;                  // 0: one above each planner's own.
+  int every_s = 0;                    // 0: ask once.
+  bool spares_present_grant = false;  // Whoever holds a grant of this boot may yet reboot.
 };
 
 std::string refusal_in(const httplib::Response& answer) {
@@ -40,7 +43,7 @@ std::string refusal_in(const httplib::Response& answer) {
 }
 
 // Fails with kRefused if the planner has decided against the request.
-Result<> ask_one(const Request& request, const Credentials& own, const std::string& cell,
+Result<> ask_one(const Request& request, const Credentials& own, const Config& config,
                  const std::string& address) {
   const auto planner = PF_TRY(parse_host_port(address, kPlannerPort));
   httplib::SSLClient client(planner.host, request.port != 0 ? request.port : planner.port + 1);
@@ -50,13 +53,17 @@ Result<> ask_one(const Request& request, const Credentials& own, const std::stri
     return fail("setting up TLS: {}", openssl::take_error());
   X509_VERIFY_PARAM* rules = SSL_CTX_get0_param(client.ssl_context());
   X509_VERIFY_PARAM_set_hostflags(rules, openssl::kNameRules);
-  if (X509_VERIFY_PARAM_set1_host(rules, planner_name(cell).c_str(), 0) != 1)
+  if (X509_VERIFY_PARAM_set1_host(rules, planner_name(config.fleet.cell).c_str(), 0) != 1)
     return fail("setting up TLS: {}", openssl::take_error());
   client.set_connection_timeout(kTimeToConnect);
   client.set_read_timeout(kTimeToAnswer);
 
-  httplib::Result answer =
-      client.Post(request.path, {{"fleet-lock-protocol", "true"}}, "{}", "application/json");
+  // The certificate may have been copied to another machine, whose agent the planner hears.
+  std::string boot_id;
+  std::ifstream(config.fleet.boot_id_file) >> boot_id;
+  const httplib::Headers headers = {{"fleet-lock-protocol", "true"},
+                                    {"pageferry-boot-id", boot_id}};
+  httplib::Result answer = client.Post(request.path, headers, "{}", "application/json");
   if (!answer) return fail("no answer ({})", httplib::to_string(answer.error()));
   if (answer->status == 200) return {};
   return fail(answer->status == 409 ? kRefused : kFailed, "{}", refusal_in(*answer));
@@ -67,10 +74,15 @@ Result<> ask(const Request& request) {
   const Config config = PF_TRY(load_config(request.config));
   if (config.fleet.planners.empty() || !config.tls)
     return fail(kInvalid, "{} sets no fleet.planners", request.config.native());
+  if (request.spares_present_grant &&
+      PF_TRY(reboot_notice::read(config.local.vmm_socket).known())) {
+    fmt::print(stderr, "this host has yet to use its grant, so that is not given back\n");
+    return {};
+  }
   const Credentials own = PF_TRY(Credentials::load(*config.tls));
   std::vector<std::string> troubles;
   for (const std::string& address : config.fleet.planners) {
-    Result<> answer = ask_one(request, own, config.fleet.cell, address);
+    Result<> answer = ask_one(request, own, config, address);
     if (answer || answer.error().kind == kRefused) return answer;
     troubles.push_back(fmt::format("planner {}: {}", address, answer.error().message));
   }
@@ -104,10 +116,12 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 3600));
   app.add_option("REQUEST", what, "Ask to reboot, report a finished reboot, or ask for postcopy")
       ->required()
-      ->check(CLI::IsMember(
-          {"pre-reboot", "rollout/pre-reboot", "steady-state", "nova/force-complete"}));
+      ->check(CLI::IsMember({"pre-reboot", "rollout/pre-reboot", "steady-state",
+                             "rollout/steady-state", "nova/force-complete"}));
   app.add_option("UUID", instance, "The instance, for nova/force-complete");
   CLI11_PARSE(app, argc, argv);
+  request.spares_present_grant = what == "rollout/steady-state";
+  if (request.spares_present_grant) what = "steady-state";
   request.path = "/v1/" + what + (instance.empty() ? "" : "/" + instance);
   return pageferry::fleet::run(request);
 }

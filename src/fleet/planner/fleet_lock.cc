@@ -97,7 +97,8 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
   auto grant_reboot = [&leader](Leader::Occasion occasion) {
     return [&leader, occasion](const Request& request, Response& response) {
       serve(request, response, [&](const std::string& host) {
-        return leader.grant_reboot(host, handshake_began(), occasion);
+        return leader.grant_reboot(host, request.get_header_value("pageferry-boot-id"),
+                                   handshake_began(), occasion);
       });
     };
   };

@@ -55,15 +55,18 @@ class Leader {
   Result<> hear_anew(const std::string& host);
   // Waits until each order for a move that is no longer wanted has been obeyed, or is void.
   Result<> await_unwanted_orders();
-  // Waits until Nova has answered each call that is no longer wanted.
-  Result<> await_unwanted_nova_changes();
+  // Waits until each move that must not begin has been called off, or that order is void, and until
+  // Nova has answered each call that is no longer wanted.
+  Result<> await_unwanted_starts();
   // Waits a moment for a new look at Nova, if the host might count as drained by an old one.
   Result<> hear_nova_anew(const std::string& host);
 
   // Succeeds only if the host may reboot now. The request was written after `begun`.
   // With kOnlyInARollout, it neither starts a drain nor rests on one that an operator has ordered.
+  // `boot_id` is the caller's, if it tells.
   enum class Occasion { kAny, kOnlyInARollout };
-  Result<> grant_reboot(const std::string& host, Instant begun, Occasion occasion);
+  Result<> grant_reboot(const std::string& host, const std::string& boot_id, Instant begun,
+                        Occasion occasion);
 
  private:
   void stand_for_election(std::stop_token stop);

@@ -132,7 +132,7 @@ class OperatorService final : public v1::Fleet::Service {
     Status status =
         serve(call, about_host("drain " + host, host), reply, once(*call, drain, show_host(host)));
     if (status.ok() && was_open) status = await_door(host);
-    return await_nova(status);
+    return await_effect(status);
   }
   Status AcceptIntent(Context* call, const v1::CellRef*, v1::ListHostsResponse* reply) override {
     auto accept = [](Cell& cell) -> Result<v1::ListHostsResponse> {
@@ -167,18 +167,18 @@ class OperatorService final : public v1::Fleet::Service {
   Status stop_rollout(Context* call, const std::string& words, v1::RolloutStatus* reply,
                       auto stop) {
     Status status = serve(call, about_rollout(words), reply, once(*call, stop, show_rollout));
-    return await_nova(status.ok() ? status_of(leader_.await_unwanted_orders()) : status);
+    return await_effect(status.ok() ? status_of(leader_.await_unwanted_orders()) : status);
   }
 
   Status set_door(Context* call, const std::string& words, const std::string& host,
                   v1::HostStatus* reply, auto ask) {
     Status status = serve(call, about_host(words, host), reply, ask);
-    return await_nova(status.ok() ? await_door(host) : status);
+    return await_effect(status.ok() ? await_door(host) : status);
   }
 
-  // Nothing that an order forbids may begin in Nova after that order has been answered.
-  Status await_nova(const Status& so_far) {
-    return so_far.ok() ? status_of(leader_.await_unwanted_nova_changes()) : so_far;
+  // Nothing that an order forbids may begin after that order has been answered.
+  Status await_effect(const Status& so_far) {
+    return so_far.ok() ? status_of(leader_.await_unwanted_starts()) : so_far;
   }
 
   // The order stands whether or not the host has heard of it by the time of the answer. One that
