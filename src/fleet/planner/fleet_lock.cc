@@ -116,7 +116,10 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
       return leader.change([&](Cell& cell) { return cell.handle_steady(host, handshake_began()); });
     });
   });
-  if (!server->bind_to_port(config.listen, config.fleetlock_port)) {
+  // gRPC takes this address for both families, where the kernel has IPv6. Hosts need both ports.
+  const bool hears_both =
+      config.listen == "0.0.0.0" && server->bind_to_port("::", config.fleetlock_port);
+  if (!hears_both && !server->bind_to_port(config.listen, config.fleetlock_port)) {
     return fail_errno("listening on {}", join_host_port(config.listen, config.fleetlock_port));
   }
   return std::unique_ptr<FleetLock>(new FleetLock(std::move(server)));
