@@ -12,6 +12,8 @@ If that is not granted within two minutes, the script waits for another grant an
 | Ask only once more, and patch again on any failure | A patch that restarts the agent makes that one request fail each time |
 | Look at the notice in /run | It does not show a VM that came between two grants, nor what Nova is doing |
 
+An upgrade did not restart the reboot agent, so the old script would have run the next rollout. The package now restarts it if it is waiting for its turn.
+
 It costs one request. A patch that leaves the agent down, or the planners out of reach, now keeps the host from its reboot, and the rollout names it as held up.
 A `steady-state` in the moment between the second answer and the start of the shutdown is still not seen.
 
