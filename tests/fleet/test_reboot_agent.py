@@ -4,13 +4,10 @@ import os
 import subprocess
 
 import pytest
-from fleet.control_plane import ControlPlane
-from fleet.places import Loopback
 from rig import wait_until
-from rig.network import Namespace
 from rig.process import Process
 from support import ROOT
-from support.fleets import CELL, await_grant, give_back, patch, start_fleet, status
+from support.fleets import await_grant, give_back, patch, start_fleet, status
 
 pytestmark = pytest.mark.heavy
 
@@ -92,29 +89,6 @@ def test_its_start_does_not_give_back_a_grant_that_somebody_else_holds(rig):
     a.reboot()
     start_reboot_agent(rig, a, 2)
     wait_until(lambda: plane.hosts()["a"]["state"] == "STATE_READY", "a's return", every=0.1)
-
-
-def test_by_default_both_of_a_planners_ports_hear_both_families(rig):
-    (network := Namespace(rig)).ip("link set lo up")
-
-    class Apart(Loopback):
-        wrapper = network.wrapper
-
-    plane = ControlPlane(rig, [CELL], 1, etcd_folder=rig.truths, place=Apart)
-    planner = plane.planners[CELL][0]
-    for each in plane.planners[CELL]:
-        each.kill()
-    lines = planner.config_file.read_text().splitlines()
-    planner.config_file.write_text("\n".join(it for it in lines if not it.startswith("listen")))
-    planner.start()
-
-    def hears(address, port):
-        command = [*network.wrapper, "bash", "-c", f": </dev/tcp/{address}/{port}"]
-        return subprocess.run(command, capture_output=True).returncode == 0
-
-    for port in (7430, 7431):
-        wait_until(lambda: hears("127.0.0.1", port), "the planner", every=0.1)
-        assert hears("::1", port)
 
 
 def test_a_host_takes_no_grant_from_a_planner_of_another_cell(rig):

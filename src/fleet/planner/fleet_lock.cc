@@ -94,6 +94,11 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
   server->set_payload_max_length(4 * kKiB);
   server->set_keep_alive_max_count(1);
   server->set_tcp_nodelay(true);
+  // httplib's default, SO_REUSEPORT, would let another cell's planner take a share of the requests.
+  server->set_socket_options([](int socket) {
+    const int on = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  });
   auto grant_reboot = [&leader](Leader::Occasion occasion) {
     return [&leader, occasion](const Request& request, Response& response) {
       serve(request, response, [&](const std::string& host) {

@@ -6,6 +6,7 @@
 #include "fleet/planner/session.h"
 #include "net/certs.h"
 #include "net/endpoint.h"
+#include "net/openssl.h"
 #include "os/wait.h"
 #include "pageferry/v1/fleet.grpc.pb.h"
 
@@ -22,7 +23,11 @@ std::string caller_of(const grpc::ServerContextBase& context, const TlsContext& 
     return values.empty() ? "" : std::string(values[0].data(), values[0].size());
   };
   if (tls.revokes(first("x509_pem_cert"), first("x509_pem_cert_chain"))) return "";
-  return first("x509_subject_alternative_name");
+  // gRPC's list of its names also has URIs and e-mail addresses.
+  const std::string pem = first("x509_pem_cert");
+  const openssl::Owned<BIO> text(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  const openssl::Owned<X509> certificate(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr));
+  return certificate ? openssl::first_name(certificate.get()) : "";
 }
 
 Status status_of(const Result<>& result) {
