@@ -82,6 +82,12 @@ inline const v1::PostcopyCap* postcopy_cap_of(const v1::Intent& intent, const st
   return by_rollout && plan.has_postcopy_cap() ? &plan.postcopy_cap() : nullptr;
 }
 
+// Whether the host `to` has lost a VM of this drain of `from`, or could not start one.
+inline bool has_harmed_a_vm(const v1::Intent& intent, const Host& from, const std::string& to) {
+  return from.crashed_destinations.contains(to) ||
+         std::ranges::count(mark_of(intent, from.name).losses(), to, &v1::Loss::lost_by) > 0;
+}
+
 inline bool is_within_a_year(double seconds) { return seconds >= 0 && seconds <= 365 * 86400; }
 
 inline Result<> validate(const v1::PostcopyCap& cap) {
