@@ -9,7 +9,8 @@ pageferry_library(fleet
   LINKS pf_base pf_proto PkgConfig::XXHASH)
 
 pageferry_test(fleet
-  SOURCES call_off_test.cc clocks_test.cc drain_test.cc fate_test.cc mishap_test.cc nova_test.cc
+  SOURCES call_off_test.cc clocks_test.cc deadline_test.cc
+    drain_test.cc fate_test.cc mishap_test.cc nova_test.cc
     rollout_test.cc witness_test.cc)
 
 add_subdirectory(planner)

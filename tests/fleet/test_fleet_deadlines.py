@@ -1,12 +1,14 @@
-"""A drain ends, and by its deadline if the link allows that."""
+"""A drain ends, and by its deadline if the link allows that.
 
-import time
+How soon the planner acts is judged on virtual time, in src/fleet/deadline_test.cc.
+"""
 
 import pytest
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
 from rig import wait_until
 from support.fleets import CELL, happens
+from support.reporting.explain import explain
 
 pytestmark = [pytest.mark.heavy, pytest.mark.usefixtures("grpc_over_tls")]
 
@@ -29,33 +31,35 @@ def await_move(host, number):
     return sorted(host.migrations(), key=lambda move: move.started_unix_ms)[number - 1]
 
 
+def await_end_of_precopy(host, move, why):
+    def decisions():
+        return [run["decision"] for run in explain(host, move.id)["passes"]]
+
+    wait_until(lambda: why in decisions(), f"precopy to end as {why}", every=0.2)
+
+
 @pytest.mark.own_cores  # A planner that loses its lease forgets the back-off.
 def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
-    setbacks, back_off_s = 5, 8
+    setbacks = 5
     plane, a = fleet_with_a_busy_vm(rig)
     a.set_max_rate(0.001)
     plane.ask("drain", "a", "--detach")
     for number in range(1, setbacks + 1):
-        move = await_move(a, number)
-        last_setback = time.time()
-        a.cancel(move.id)
+        a.cancel(await_move(a, number).id)
     plane.ask("drain", "a", "--detach", "--deadline", "1ms")
-    waited_s = await_move(a, setbacks + 1).started_unix_ms / 1e3 - last_setback
-    assert waited_s < back_off_s - 1
+    # A move that begins in a hurry is ordered to make no pass.
+    await_end_of_precopy(a, await_move(a, setbacks + 1), "fixed_count")
 
 
 def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
-    wire_s = 4.2
     plane, a = fleet_with_a_busy_vm(rig)
     drain = ["drain", "a", "--detach", *UNMET_CAP, "--give-up-after", "1h"]
     plane.ask(*drain)
     move = a.wait(await_move(a, 1).id, lambda move: move.passes >= 2)
+    assert move.postcopy_forecast_s > 0, "the planner goes by this figure"
     plane.cli("drain", "a", "--dry-run")  # This waits for a fresh report.
-    deadline = time.time() + 9
     plane.ask(*drain, "--deadline", "9s")
-    a.wait(move.id, lambda move: move.phase != "precopy")
-    left_s = deadline - time.time()
-    assert left_s > 0.8 * wire_s, "nearly all of its memory has to cross the link again"
+    await_end_of_precopy(a, move, "ordered")
 
 
 @pytest.mark.own_cores  # A move that is slow to be prepared makes way for another.
