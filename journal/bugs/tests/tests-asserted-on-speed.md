@@ -42,7 +42,7 @@ Every planted bug was in a copy of the tree, and the new check failed on it. Rep
 | 20 | test_qemu_survives.py | Under 16 MiB of growth | The same, but events come in batches, and each is read before the next | The adapter keeps 4 KiB of each read | 5 |
 
 ## What is left
-- **No replacement has had its 50 runs but one,** and none has run under AddressSanitizer. Only 1 and 2 have run under ThreadSanitizer.
+- **No replacement has had its 50 runs but one,** and none has run under AddressSanitizer. Under ThreadSanitizer only 1 and 2 have run, and the tests of lateness and of progress, 3 times each.
 - **Two ratios are orders already, and stay:** `kvmclock_lost_ms` in test_storm.py, and `slowest_ms` in test_database.py. In each, one interval lies within the other.
 - **Three tests of faults still ask for 90% of a measured time:** a lossy link, urgent lanes that deliver nothing, and a crawling link. Nothing is held there for a known time. On crowded cores no millisecond of theirs was unexplained.
 - **`flooding()` still bounds resident memory.** A count would miss a buffer that grows. On crowded cores the growth was 6 to 75 MiB, for a limit of 256.
