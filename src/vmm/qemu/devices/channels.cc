@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include "vmm/qemu/devices/chardev_events.h"
 #include "vmm/qemu/inspect/inspection.h"
 
 namespace pageferry::qemu {
@@ -10,10 +11,6 @@ namespace {
 // QEMU stops things from the highest priority down. A virtio device, which has at least 2, serves
 // its queues once more as it stops.
 constexpr int kJustAfterDevices = 1;
-
-// Of QEMU's QEMUChrEvent.
-constexpr int kOpened = 1;
-constexpr int kClosed = 4;
 
 }  // namespace
 
@@ -114,8 +111,8 @@ bool Channels::hold_port(Object* port) const {
 
 void Channels::put_off(void* context, int event) {
   auto& channel = *static_cast<Channel*>(context);
-  if (event == kClosed) channel.has_closed = true;
-  if (event == kClosed || event == kOpened) channel.has_opened = event == kOpened;
+  if (is_close(event)) channel.close = event;
+  if (is_close(event) || event == kOpened) channel.has_opened = event == kOpened;
 }
 
 void Channels::release(Object* device) {
@@ -129,7 +126,7 @@ void Channels::release(Object* device) {
     const Frontend& original = channel.original;
     set_handlers(frontend, original);
     if (original.on_event != nullptr) {
-      if (channel.has_closed) original.on_event(original.context, kClosed);
+      if (channel.close) original.on_event(original.context, *channel.close);
       if (channel.has_opened) original.on_event(original.context, kOpened);
     }
     accept_input_(frontend);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 
 #include "vmm/qemu/inspect/devices.h"
 
@@ -58,8 +59,8 @@ class Channels {
     bool is_throttled = false;
     // The rest is for USB devices.
     Frontend original;
-    bool has_closed = false;
-    bool has_opened = false;  // And not closed since.
+    std::optional<int> close;  // The event, if there was one.
+    bool has_opened = false;   // And not closed since.
   };
 
   static void put_off(void* context, int event);

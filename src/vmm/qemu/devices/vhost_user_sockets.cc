@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "vmm/qemu/devices/chardev_events.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/inspect/inspection.h"
 
@@ -15,10 +16,6 @@ namespace {
 // device has at least 2.
 constexpr int kBelowDevices = 1;
 constexpr int kAboveDevices = INT_MAX - 1;
-
-// Of QEMU's QEMUChrEvent.
-constexpr int kOpened = 1;
-constexpr int kClosed = 4;
 
 // In words of a ChardevClass, which begins with an ObjectClass and a few flags.
 constexpr size_t kFirstMethod = 13, kMostWords = 32;
@@ -66,13 +63,13 @@ Result<VhostUserSockets::EventMethod**> VhostUserSockets::find_event_method() co
 }
 
 bool VhostUserSockets::admits(Object* socket, int event) {
-  if (event != kOpened && event != kClosed) return true;
+  if (event != kOpened && !is_close(event)) return true;
   MemoryPatience patience;
   // The disk has never heard of that connection.
-  if (event == kClosed && put_off_.erase(socket) > 0) return false;
+  if (is_close(event) && put_off_.erase(socket) > 0) return false;
   if (!may_have_rings_) {
     // A card's rings wait for the VM by themselves.
-    if (event == kClosed || !serves_a_device(socket, "vhost-user-blk")) return true;
+    if (is_close(event) || !serves_a_device(socket, "vhost-user-blk")) return true;
     put_off_.insert(socket);
     return false;
   }
