@@ -53,6 +53,10 @@ def move(source, to):
     wait_until(lambda: not source.vms(), "the source's QEMU to exit")
 
 
+def is_for_years(last_year):
+    return last_year > datetime.date.today().year + 5
+
+
 def is_locked(rig, ceph, image):
     """Whether the record names a holder, whose id follows the 776 bytes of the mark."""
     header, file = ceph.header_of(image), rig.directory / "record"
@@ -72,7 +76,6 @@ def stopped(process):
 
 
 def test_a_lost_host_is_blocklisted_for_years_even_after_a_start_that_failed(rig, a, b, ceph):
-    """The lost QEMU has RBD's exclusive lock, for which librbd would blocklist it for an hour."""
     disk = ceph.drive(image := new_image(ceph), "cache=none")
     write(lost := booted(rig, a, *disk), "A")
     (address,), before = ceph.watchers(image), ceph.blocklist()
@@ -82,7 +85,18 @@ def test_a_lost_host_is_blocklisted_for_years_even_after_a_start_that_failed(rig
     assert first_letter(ceph, image) == "B"
     listed = ceph.blocklist()
     assert listed.keys() - before.keys() == {address}
-    assert listed[address] > datetime.date.today().year + 5
+    assert is_for_years(listed[address])
+
+
+def test_an_entry_that_somebody_else_has_made_is_replaced_as_it_ends(rig, a, b, ceph):
+    """Ceph does not lengthen an entry."""
+    disk = ceph.drive(image := new_image(ceph, WITHOUT_EXCLUSIVE_LOCK))
+    lost = booted(rig, a, *disk)
+    (address,) = ceph.watchers(image)
+    lost.process.signal(signal.SIGSTOP)
+    ceph.run("ceph", "osd", "blocklist", "add", address, 10)
+    booted(rig, b, *disk)
+    wait_until(lambda: is_for_years(ceph.blocklist().get(address, 0)), "a new entry", every=0.5)
 
 
 def test_a_vm_whose_lost_host_cannot_be_blocklisted_is_listed_as_unfenced(rig, a, b, ceph):

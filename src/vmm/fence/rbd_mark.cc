@@ -13,6 +13,9 @@ using Presence = RbdHeader::Presence;
 
 // An administrator may have made the lease longer than this.
 constexpr Duration kPatienceForLease = 100s;
+constexpr Duration kLongEnoughOnBlocklist = std::chrono::years(1);
+// The monitors' clocks say when an entry of the blocklist ends.
+constexpr Duration kClockSkew = 30s;
 
 // Or the next boot would take this client for one that has died.
 Result<> withdraw(RbdHeader& header, const RbdStrings& keys) {
@@ -113,6 +116,7 @@ Result<bool> RbdMark::is_held_by_another() {
 Result<> RbdMark::probe() {
   PF_TRY(refresh());
   renew_watch();
+  renew_blocklist();
   if (wants_lock_) PF_TRY(is_held_by_another());
   return check_is_sound();
 }
@@ -221,22 +225,42 @@ Result<> RbdMark::write(const Mark& mark) {
 std::vector<RbdClient> RbdMark::writers_to_blocklist() const {
   if (record_.holder() != own_.id) return {};
   std::vector<RbdClient> writers = record_.writers_but(own_.id);
-  std::erase_if(writers, [this](const RbdClient& one) { return refused_.contains(one.id); });
+  std::erase_if(writers, [this](const RbdClient& one) {
+    return refused_.contains(one.id) || listed_until_.contains(one.id);
+  });
   return writers;
 }
 
 Result<> RbdMark::flush() {
-  for (const RbdClient& writer : writers_to_blocklist()) {
-    Result<> listed = header_->blocklist(writer);
-    if (!listed && listed.error().kind == Error::Kind::kFailed) return listed;
-    PF_TRY(change([&](RbdRecord& record) {
-      listed ? record.forget(writer.id) : record.note_lapsed(writer);
-    }));
-    if (listed) continue;
+  for (const RbdClient& writer : writers_to_blocklist()) PF_TRY(blocklist(writer));
+  return {};
+}
+
+Result<> RbdMark::blocklist(const RbdClient& writer) {
+  const Result<Duration> lasts = header_->blocklist(writer);
+  if (!lasts && lasts.error().kind == Error::Kind::kFailed) return std::unexpected(lasts.error());
+  const bool is_for_good = lasts && *lasts >= kLongEnoughOnBlocklist;
+  PF_TRY(change([&](RbdRecord& record) {
+    is_for_good ? record.forget(writer.id) : record.note_lapsed(writer);
+  }));
+  listed_until_.erase(writer.id);
+  if (!lasts) {
     refused_.insert(writer.id);
-    blocklisting_ = std::move(listed);
+    blocklisting_ = std::unexpected(lasts.error());
+  } else if (!is_for_good) {
+    listed_until_[writer.id] = now() + *lasts;
   }
   return {};
+}
+
+// A client that has the lock again was made fresh by an operator.
+void RbdMark::renew_blocklist() {
+  for (const RbdClient& writer : record_.writers_but(own_.id)) {
+    const auto end = listed_until_.find(writer.id);
+    if (end != listed_until_.end() && now() + kClockSkew >= end->second &&
+        writer.id != record_.holder())
+      std::ignore = blocklist(writer);
+  }
 }
 
 Result<> RbdMark::check_is_sound() const {

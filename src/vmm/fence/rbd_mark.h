@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -36,8 +37,9 @@ class RbdHeader {
   // A client is silent from its death until Ceph drops its watch, 30 s later by default.
   enum class Presence : uint8_t { kAnswers, kSilent, kGone };
   virtual Result<Presence> call(uint64_t client) = 0;
-  // Once this returns, no write of that client lands after one of ours.
-  virtual Result<> blocklist(const RbdClient& client) = 0;
+  // Once this returns, no write of that client lands after one of ours, for the time that it gives.
+  // That is years, unless the client had an entry already, which Ceph does not lengthen.
+  virtual Result<Duration> blocklist(const RbdClient& client) = 0;
 };
 
 // A VM's mark and lock in an RBD image. Both are in the header's RbdRecord, which clones do not
@@ -73,7 +75,8 @@ class RbdMark final : public MarkStore {
   Result<Mark> read() override;
   Result<> write(const Mark& mark) override;
   bool has_lapsed_writer() const override { return !writers_to_blocklist().empty(); }
-  // Blocklists each of those. One that Ceph refuses to blocklist stays listed for the next VMM.
+  // Blocklists each of those. One that Ceph refuses to blocklist stays listed for the next VMM. So
+  // does one whose entry ends soon, until probe() has replaced that.
   Result<> flush() override;
   bool is_reserved(uint32_t /*vm*/) override { return has_reserver(Reservation::kOfTheVm); }
   bool is_reserved_as_base() override { return has_reserver(Reservation::kOfTheBase); }
@@ -91,6 +94,8 @@ class RbdMark final : public MarkStore {
   Result<bool> is_held_by_another();
   bool has_reserver(Reservation kind);
   void renew_watch();
+  Result<> blocklist(const RbdClient& writer);
+  void renew_blocklist();
   std::vector<RbdClient> writers_to_blocklist() const;
 
   const uint32_t vm_;
@@ -106,8 +111,9 @@ class RbdMark final : public MarkStore {
   bool wants_reservation_ = false;
   bool is_locked_ = false;
   bool has_just_locked_ = false;
-  uint64_t gone_holder_ = 0;    // It is not waited for to let go, but asked at once.
-  std::set<uint64_t> refused_;  // Ceph would not blocklist these.
+  uint64_t gone_holder_ = 0;                  // It is not waited for to let go, but asked at once.
+  std::set<uint64_t> refused_;                // Ceph would not blocklist these.
+  std::map<uint64_t, Instant> listed_until_;  // Those whose entries end soon.
   Result<> locking_, watching_, blocklisting_;
 };
 

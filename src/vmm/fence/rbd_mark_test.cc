@@ -74,11 +74,11 @@ class FakeHeader final : public RbdHeader {
     });
   }
 
-  Result<> blocklist(const RbdClient& client) override {
-    return image_.with([&](Image& it) -> Result<> {
+  Result<Duration> blocklist(const RbdClient& client) override {
+    return image_.with([&](Image& it) -> Result<Duration> {
       if (it.blocklist_error) return std::unexpected(*it.blocklist_error);
       it.blocklisted.insert(client.id);
-      return {};
+      return std::chrono::years(10);
     });
   }
 

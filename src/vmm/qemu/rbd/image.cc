@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ctime>
+#include <optional>
 #include <span>
 #include <system_error>
 #include <utility>
@@ -23,9 +25,24 @@ using fence::RbdStrings;
 constexpr int kBlocklisted = -ESHUTDOWN;
 constexpr uint64_t kPatienceForAnswerMs = 1000;
 // Ceph's default is an hour, and a host that is cut off keeps its writes queued for any time.
-constexpr uint32_t kBlocklistSeconds = 10 * 365 * 24 * 60 * 60;
-constexpr const char* kExclusiveLock = "rbd_lock";
+constexpr Duration kBlocklistLasts = std::chrono::years(10);
 using Name = std::array<char, 4096>;
+
+// How much longer that address is on a list of lines like
+// "10.0.0.1:0/77 2030-03-13T04:26:09.530522+0000". Ceph drops an entry some seconds after its end.
+std::optional<Duration> find_entry(const std::string& list, const char* address) {
+  const std::string lines = "\n" + list, start = fmt::format("\n{} ", address);
+  const size_t at = lines.find(start);
+  if (at == std::string::npos) return {};
+  std::tm end{};
+  const char* fraction = ::strptime(&lines[at + start.size()], "%Y-%m-%dT%H:%M:%S", &end);
+  if (fraction == nullptr ||
+      ::strptime(fraction + std::strspn(fraction, ".0123456789"), "%z", &end) == nullptr)
+    return 0s;
+  const std::chrono::seconds east(end.tm_gmtoff);
+  return std::chrono::system_clock::from_time_t(::timegm(&end)) - east -
+         std::chrono::system_clock::now();
+}
 
 }  // namespace
 
@@ -47,7 +64,6 @@ struct RbdImage::Library {
 // NOLINTNEXTLINE(bugprone-macro-parentheses): it declares a member.
 #define PF_FUNCTION(name) decltype(&::name) name = reinterpret_cast<decltype(&::name)>(find(#name))
   PF_FUNCTION(rados_blocklist_add);
-  PF_FUNCTION(rados_break_lock);
   PF_FUNCTION(rados_buffer_free);
   PF_FUNCTION(rados_cluster_fsid);
   PF_FUNCTION(rados_connect);
@@ -66,7 +82,7 @@ struct RbdImage::Library {
   PF_FUNCTION(rados_ioctx_get_namespace);
   PF_FUNCTION(rados_ioctx_get_pool_name);
   PF_FUNCTION(rados_ioctx_set_namespace);
-  PF_FUNCTION(rados_list_lockers);
+  PF_FUNCTION(rados_mon_command);
   PF_FUNCTION(rados_notify2);
   PF_FUNCTION(rados_notify_ack);
   PF_FUNCTION(rados_omap_get_end);
@@ -322,39 +338,39 @@ Result<RbdImage::Presence> RbdImage::call(uint64_t client) {
 }
 
 // QEMU's later writes carry the epoch of the new map, so each OSD has that before it takes one.
-Result<> RbdImage::blocklist(const RbdClient& client) {
+Result<Duration> RbdImage::blocklist(const RbdClient& client) {
   const Library& ceph = *library_;
+  Duration lasts = kBlocklistLasts;
   const std::string step =
       fmt::format("blocklisting {}, a former writer of", client.address.data());
-  Result<> listed = use(step.c_str(), [&](void* pool) {
+  Result<> listed = use(step.c_str(), [&](void* /*pool*/) {
+    rados_t cluster = ceph.rados_ioctx_get_cluster(qemus_pool_);
     auto address = client.address;
-    int status = ceph.rados_blocklist_add(ceph.rados_ioctx_get_cluster(pool), address.data(),
-                                          kBlocklistSeconds);
-    if (status == 0)
-      status = ceph.rados_wait_for_latest_osdmap(ceph.rados_ioctx_get_cluster(qemus_pool_));
-    return status < 0 ? status : break_exclusive_lock(pool, client.id);
+    int status = 0;
+    if (const std::optional<Duration> rest = find_entry(list_blocklist(cluster), address.data())) {
+      lasts = *rest;
+    } else {
+      status = ceph.rados_blocklist_add(cluster, address.data(), kBlocklistLasts / 1s);
+    }
+    return status < 0 ? status : ceph.rados_wait_for_latest_osdmap(cluster);
   });
-  if (!listed && listed.error().kind == Error::Kind::kInvalid) {
+  if (listed) return lasts;
+  if (listed.error().kind == Error::Kind::kInvalid) {
     listed.error().message += ". Its writes may still land. Give this user mon 'profile rbd'";
     say(listed.error().message);
   }
-  return listed;
+  return std::unexpected(listed.error());
 }
 
-// librbd would blocklist that client once more to break its lock, and so cut the entry to an hour.
-int RbdImage::break_exclusive_lock(void* pool, uint64_t client) const {
+// It is empty if Ceph does not tell, and to add an entry again does no harm.
+std::string RbdImage::list_blocklist(void* cluster) const {
   const Library& ceph = *library_;
-  Name tag{}, owner{}, cookie{}, address{};
-  std::array<size_t, 4> rooms{tag.size(), owner.size(), cookie.size(), address.size()};
-  int is_exclusive = 0;
-  const ssize_t owners = ceph.rados_list_lockers(
-      pool, header_.c_str(), kExclusiveLock, &is_exclusive, tag.data(), rooms.data(), owner.data(),
-      &rooms[1], cookie.data(), &rooms[2], address.data(), &rooms[3]);
-  if (owners < 0) return static_cast<int>(owners);
-  if (owner.data() != fmt::format("client.{}", client)) return 0;
-  const int status =
-      ceph.rados_break_lock(pool, header_.c_str(), kExclusiveLock, owner.data(), cookie.data());
-  return status == -ENOENT ? 0 : status;
+  const char* command = R"({"prefix": "osd blocklist ls"})";
+  char* text = nullptr;
+  size_t size = 0;
+  ceph.rados_mon_command(cluster, &command, 1, nullptr, 0, &text, &size, nullptr, nullptr);
+  const std::unique_ptr<char, decltype(ceph.rados_buffer_free)> end(text, ceph.rados_buffer_free);
+  return text != nullptr ? std::string(text, size) : "";
 }
 
 }  // namespace pageferry::qemu

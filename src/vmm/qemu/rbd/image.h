@@ -40,7 +40,7 @@ class RbdImage final : public fence::RbdHeader {
   void call_at_close(std::function<void(RbdHeader&)> step) override;
   Result<std::set<uint64_t>> keep_watching() override;
   Result<Presence> call(uint64_t client) override;
-  Result<> blocklist(const fence::RbdClient& client) override;
+  Result<Duration> blocklist(const fence::RbdClient& client) override;
 
  private:
   struct Library;
@@ -51,7 +51,7 @@ class RbdImage final : public fence::RbdHeader {
   int reconnect();
   int watch();
   void stop_watching();
-  int break_exclusive_lock(void* pool, uint64_t client) const;
+  std::string list_blocklist(void* cluster) const;
 
   const std::unique_ptr<Library> library_;
   void* const qemus_pool_;
