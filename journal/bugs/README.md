@@ -3,29 +3,30 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (141), [libvirt](libvirt/README.md) (68), [ownership](ownership/README.md) (155), [qemu](qemu/README.md) (89), [reporting](reporting/README.md) (70), [security](security/README.md) (31), [service](service/README.md) (51), [tests](tests/README.md) (29), [transfer](transfer/README.md) (59).
+By area: [fleet](fleet/README.md) (164), [libvirt](libvirt/README.md) (75), [ownership](ownership/README.md) (173), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (71), [security](security/README.md) (31), [service](service/README.md) (51), [tests](tests/README.md) (30), [transfer](transfer/README.md) (60).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
 
-- [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](fleet/record-waits-for-abandon.md): open.
 - [Without a fence, an operator's false word runs a stale copy](ownership/false-word-is-believed.md): open.
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
-- [A restart with a new `link.listen` can find its port still in use](service/new-address-is-still-in-use.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
+- [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
 - [A late order of postcopy reached the domain's next move](libvirt/late-order-reaches-the-next-move.md): partly fixed.
 - [A paused domain without a dirty log is refused](libvirt/paused-domain-needs-a-dirty-log.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [Over ssh, libvirt lost the reason for a refusal](libvirt/ssh-loses-the-reason.md): partly fixed.
+- [A thin domain swelled whenever QEMU read it](libvirt/thin-domain-swelled-when-qemu-read-it.md): partly fixed.
 - [The mark of another file refuses the only copy](ownership/another-files-mark-refuses.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](ownership/boot-below-a-snapshot.md): partly fixed.
 - [A resume that fails once lets a boot in, and the VM runs twice](ownership/failed-resume-lets-a-boot-in.md): partly fixed.
+- [A suspend, a plug or a move froze a guest while Ceph hung](ownership/guest-waits-for-a-hung-ceph.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](ownership/half-a-mark.md): partly fixed.
 - [A host boots a VM though another would have said that it runs](ownership/host-has-no-lead.md): partly fixed.
 - [A state that the mark no longer names runs](ownership/mark-forgets-a-state.md): partly fixed.
@@ -44,6 +45,7 @@ By area: [fleet](fleet/README.md) (141), [libvirt](libvirt/README.md) (68), [own
 - [A domain whose config drive was made anew could never move](qemu/config-drive-made-anew.md): partly fixed.
 - [The vCPUs' vendor, address bits and enlightenments were not compared](qemu/cpu-settings-were-not-compared.md): partly fixed.
 - [A base with the same data kept a VM on its host](qemu/identical-base-is-refused.md): partly fixed.
+- [A copy of the top image alone landed on another base](qemu/incremental-copy-landed-on-another-base.md): partly fixed.
 - [A VM was moved onto another volume of the same size](qemu/moved-onto-another-volume.md): partly fixed.
 - [No alert fired for a lost VM whose source said `unknown`](reporting/no-alert-for-an-unknown-ending.md): partly fixed.
 - [An agent that starts without a move's record forgets its ending](reporting/start-without-a-record-forgets-an-ending.md): partly fixed.
@@ -54,6 +56,7 @@ By area: [fleet](fleet/README.md) (141), [libvirt](libvirt/README.md) (68), [own
 - [Any local user could keep a host from being rebooted](security/local-user-blocks-a-reboot.md): partly fixed.
 - [The judges excused too much, and blamed wrongly](tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](tests/random-checks-missed-the-worst-bugs.md): partly fixed.
+- [Tests asserted on measured time, memory or scheduling, and failed by chance](tests/tests-asserted-on-speed.md): partly fixed.
 - [One poisoned page killed the source's agent, and every agent after it](transfer/a-poisoned-page-killed-every-agent.md): partly fixed.
 - [On real processes a fault can find more bulk ahead of it than the bound](transfer/bulk-ahead-on-real-processes.md): partly fixed.
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.

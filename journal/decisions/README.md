@@ -67,6 +67,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere. *Partly replaced.*
 - [fence-in-rbd](fence-in-rbd.md): the mark and a leased lock live in an RBD image's header.
+- [rbd-clients](rbd-clients.md): where the fence lists RBD's former writers, and how a lost watch comes back.
 - [fence-entries](fence-entries.md): the fence names a copy before its guest runs, so that a stopped guest is fenced too.
 - [one-boot-guard](one-boot-guard.md): library and agent refuse a boot by one rule, until the VM's move has ended. *Partly replaced.*
 - [one-record-of-a-departure](one-record-of-a-departure.md): a host boots a VM that it has sent away only on a fact or an operator's word. *Partly replaced.*
@@ -113,7 +114,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [many-disks](many-disks.md): asking the storage about all disks at once in the pause.
 - [pause-beside-bulk](pause-beside-bulk.md): why the pause grew with memory, and why a q35 machine loads slowly.
 - [qemus-mover-under-a-key](qemus-mover-under-a-key.md): QEMU's own migration is encrypted with a key from the agents.
-- [sharing-private-memory](sharing-private-memory.md): the emulator shares a domain's private memory, and what that costs.
+- [sharing-private-memory](sharing-private-memory.md): the emulator shares private huge pages, and small ones only by the operator's choice.
 - [verdicts](verdicts.md): each VM has a verdict on how it would move.
 - [unknown-qemus](unknown-qemus.md): a vendor's build gets its dirty log, and is verified until it is trusted.
 - [settings-for-domains](settings-for-domains.md): a cap on postcopy and verified moves, as settings of the host.
@@ -129,6 +130,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [novas-api](novas-api.md): what the planner assumes of Nova's API, and where each point can be checked.
 - [asking-nova-for-postcopy](asking-nova-for-postcopy.md): why hosts ask a planner for Nova's force-complete, and whose race leaves instances in `ERROR`.
 - [mending-novas-record](mending-novas-record.md): a script finishes or undoes in Nova a move whose nova-compute has died.
+- [what-holds-a-host-under-nova](what-holds-a-host-under-nova.md): one table of Nova's states, and how new an answer must be for a grant.
 - [unattended-rollouts](unattended-rollouts.md): the reboot agent, and a judge of stalls over many moves.
 
 ## How we know that it is right

@@ -8,6 +8,7 @@
 | [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [Over ssh, libvirt lost the reason for a refusal](ssh-loses-the-reason.md) | partly fixed |
+| [A thin domain swelled whenever QEMU read it](thin-domain-swelled-when-qemu-read-it.md) | partly fixed |
 | [A manager's leave to slow the guest was read only from its first order](a-managers-leave-to-throttle-was-read-once.md) | fixed |
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
 | [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
@@ -41,11 +42,13 @@
 | [A libvirtd that dies at its last command ends a paused domain that has arrived](libvirtd-dies-at-its-last-command.md) | fixed |
 | [A VM that has a manager gets no second attempt](managed-vm-gets-no-second-attempt.md) | fixed |
 | [A VMM that could not load a managed VM never made way](managed-vmm-never-made-way.md) | fixed |
+| [The documented way to keep memory private failed](masking-the-tmpfs-failed.md) | fixed |
 | [A domain named "db " kept the domain "db" from moving](name-with-a-blank-hid-a-domain.md) | fixed |
 | [Another domain of its name overwrote the XML of a kept domain](namesake-overwrote-a-kept-xml.md) | fixed |
 | [A kept domain was given up for an unrelated one that had come and gone](namesake-that-has-gone-loses-a-domain.md) | fixed |
 | [With no thread to be had, a domain was killed as it arrived natively](no-thread-killed-a-domain.md) | fixed |
 | [`pageferry migrate 1` moved another domain](numbered-domain.md) | fixed |
+| [A domain of an odd size lost its transparent huge pages](odd-size-lost-its-huge-pages.md) | fixed |
 | [A restarted agent noted an offer again for a moment, though it knew of a namesake](offer-noted-again-beside-a-namesake.md) | fixed |
 | [A grant that was on its way to a host outlived that host's turn](offer-outlives-its-turn.md) | fixed |
 | [A restarted agent took an offer back while libvirt was ending the source](offer-taken-back.md) | fixed |
@@ -56,7 +59,9 @@
 | [A paused domain needed `take-over` after a restart of the source's agent](paused-domain-needed-take-over.md) | fixed |
 | [A domain that libvirt had left paused was said to run on](paused-domain-said-to-run-on.md) | fixed |
 | [A domain that was to stay paused never finished its move](paused-domain-waited-for-a-claim.md) | fixed |
+| [A domain with a plugged virtio-mem could neither move nor be restored](plugged-virtio-mem-was-never-restored.md) | fixed |
 | [Preallocated memory on small pages arrived thin](preallocated-memory-arrives-thin.md) | fixed |
+| [QEMU's own postcopy lost a domain on the emulator's tmpfs](qemus-postcopy-lost-a-domain-on-the-tmpfs.md) | fixed |
 | [A host was granted a reboot while the planner's own order was bringing it a domain](reboot-under-an-arriving-domain.md) | fixed |
 | [A domain that came back from a dead destination stayed paused](refused-cont-was-forgotten.md) | fixed |
 | [A reset at the destination blocked the handover of a paused domain](reset-blocked-the-claim.md) | fixed |
@@ -65,6 +70,7 @@
 | [One failed move barred a paused domain from every later order](restored-paused-domain-was-barred.md) | fixed |
 | [libvirt ended a domain's destination when its source's QEMU died in the blackout](saved-domain-lost-with-its-qemu.md) | fixed |
 | [A second drain destroyed a paused domain](second-move-aborts-a-paused-domain.md) | fixed |
+| [A second domain took the huge pages of the first, which then crashed](shared-huge-pages-lost-their-reservation.md) | fixed |
 | [A claim outlived the command and the host that made it](stale-claim.md) | fixed |
 | [A domain's old copy ran after the domain had been started afresh](stale-domain-ran-after-a-fresh-start.md) | fixed |
 | [A stalled libvirtd let a drain move a domain that was left paused](stalled-libvirtd-let-a-paused-domain-move.md) | fixed |
@@ -72,3 +78,4 @@
 | [A domain that was suspended in mid-move stood still after the move had failed](suspended-domain-stood-still-after-a-failure.md) | fixed |
 | [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |
 | [`adopt --undo` leaves its diversion if QEMU was put back by hand](undo-leaves-our-diversion.md) | fixed |
+| [The verdict said "cannot move" of a domain that moved](verdict-had-its-own-rule-for-clear-text.md) | fixed |

@@ -10,6 +10,7 @@
 | [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
 | [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | partly fixed |
+| [A suspend, a plug or a move froze a guest while Ceph hung](guest-waits-for-a-hung-ceph.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
 | [A state that the mark no longer names runs](mark-forgets-a-state.md) | partly fixed |
@@ -38,10 +39,13 @@
 | [A VM that is booted beside its own paused VMM, while the agent is down, runs twice](boot-beside-a-paused-vmm.md) | fixed |
 | [A restarted agent admits a boot beside the move's own VMM](boot-beside-an-unheard-vmm.md) | fixed |
 | [Between two keepers, a source that has handed a VM over admits its boot](boot-between-two-keepers.md) | fixed |
+| [A boot on a copy of an RBD pool blocklisted the original](boot-on-a-copy-of-the-pool.md) | fixed |
+| [A boot on the RBD image below an overlay got in](boot-on-an-rbd-base.md) | fixed |
 | [A boot takes the running VMM's lock for its own](boot-takes-anothers-lock-for-its-own.md) | fixed |
 | [A boot was unseen while it waited for a stalled agent](boot-unseen-while-it-waits.md) | fixed |
 | [`cancel VM` was answered from an earlier move's record](cancel-answered-from-an-earlier-move.md) | fixed |
 | [A `cancel` is confirmed, and a `retry` then moves the VM after all](cancel-confirmed-before-the-resume.md) | fixed |
+| [A cancel hung a journaled RBD disk for 30 s](cancel-hangs-a-journaled-disk.md) | fixed |
 | [Closing a rebooted destination's record makes the source discard its whole copy](closed-record-discards-the-only-copy.md) | fixed |
 | [A managed move that had completed was called `unknown` after a restart on an old disk](completed-move-called-unknown.md) | fixed |
 | [A copy that has never run writes its images, and outdates no other boot](copy-that-never-ran-writes.md) | fixed |
@@ -58,6 +62,7 @@
 | [Three endings that a host worked out later were false](endings-worked-out-wrongly.md) | fixed |
 | [A stale copy passes the fence when the VM saves the same state again](equal-state-passes-the-fence.md) | fixed |
 | [A destination says `failed`, and after a `retry` says `completed`](failed-and-then-completed.md) | fixed |
+| [On RBD, a boot that was refused or failed froze the VM for 30 s](failed-boot-keeps-the-rbd-lock.md) | fixed |
 | [A launch that has failed bars a boot, with a false reason](failed-launch-bars-a-boot.md) | fixed |
 | [A source that could not resume its VM forgets where it may be](failed-move-forgets-a-take-over.md) | fixed |
 | [One failed resume left the VM paused, and it was said to run](failed-resume-at-the-source.md) | fixed |
@@ -76,9 +81,11 @@
 | [On a full XFS a guest froze in its move, and could not boot](full-xfs-froze-a-guest.md) | fixed |
 | [A fence directory on GlusterFS serves an old mark](glusterfs-serves-an-old-mark.md) | fixed |
 | [A hanging disk at the destination kept the VM paused, unseen](hanging-disk-kept-the-vm-paused.md) | fixed |
+| [A host denied a domain that it was running](host-denied-a-domain-that-it-ran.md) | fixed |
 | [A source resumes a stale copy while its destination's disk hangs](hung-disk-hid-a-boot.md) | fixed |
 | [A VM whose source VMM has died could go to no other destination](kept-vm-has-one-destination.md) | fixed |
 | [A source's VMM that was killed at the fence, after its save, lost the VM](killed-at-the-fence-after-the-save.md) | fixed |
+| [On RBD, a failed start spared the lost host from the blocklist](lapsed-rbd-holder-is-forgotten.md) | fixed |
 | [A source that hears of the arrival after `abandon` boots the VM again](late-arrival-notes-no-departure.md) | fixed |
 | [A first attempt that returns after a failed retry shows an earlier phase](late-attempt-shows-an-earlier-phase.md) | fixed |
 | [A completed move was shown as under way again](late-attempt-undid-an-arrival.md) | fixed |
@@ -93,6 +100,8 @@
 | [The mark overwrites a file that has the VM's name](mark-overwrites-a-file.md) | fixed |
 | [The fence's empty mount point passed for a fence](mount-point-passed-for-a-fence.md) | fixed |
 | [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |
+| [A move failed just after an RBD volume was plugged again](move-fails-after-a-replug.md) | fixed |
+| [A namesake's departure took the place of a domain's record](namesake-took-a-domains-record.md) | fixed |
 | [The source discarded a whole VM that had never run at the destination](never-run-vm-discarded.md) | fixed |
 | [A VM whose image has no room for a mark is listed as fenced](no-room-for-the-first-mark.md) | fixed |
 | [A VM whose source VMM has died is lost if its one attempt fails](no-second-attempt.md) | fixed |
@@ -107,12 +116,17 @@
 | [A hot-plug freezes a running guest while the fence's directory hangs](plug-waits-for-the-fence.md) | fixed |
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
+| [A departure by QEMU's own migration left no record](qemus-departure-left-no-record.md) | fixed |
+| [On RBD, the lost host's entry in the blocklist ended after an hour](rbd-blocklist-expires.md) | fixed |
+| [On RBD, the lock was void once a blocklist had been lifted](rbd-lock-is-void-after-a-blocklist.md) | fixed |
 | [Storage that was read-only for a moment bars every later move](read-only-spell-bars-every-move.md) | fixed |
 | [A reader's lock on the whole file voids the VM's lock for good](readers-lock-voids-the-fence.md) | fixed |
+| [A reboot while Ceph hung ended the domain](reboot-while-ceph-hangs.md) | fixed |
 | [A source resumed its copy of a VM that had been booted afresh since the handover](refusal-resumes-a-stale-copy.md) | fixed |
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
 | [A `take-back` that the fence refused lost the VM](refused-take-back-loses-the-vm.md) | fixed |
+| [A renamed domain got past the fence and the boot guard](renamed-domain-ran-twice.md) | fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |
@@ -127,6 +141,7 @@
 | [A `retry` ran a stale copy in the stalled VMM of an earlier attempt](retry-joined-an-earlier-attempt.md) | fixed |
 | [`retry --to` the source itself exits with 0, and does nothing](retry-to-the-source-itself.md) | fixed |
 | [`RUNS TWICE` was said of a VM that the fence had kept from that](runs-twice-said-though-the-fence-held.md) | fixed |
+| [A saved domain was restored after a boot on its base](saved-domain-missed-a-boot-on-its-base.md) | fixed |
 | [A VM was lost with a state that no agent had read](saved-state-that-no-agent-read.md) | fixed |
 | [The search for a VM stops after 32 hosts, or is misled by a false circle](search-for-a-vm-stops-or-is-misled.md) | fixed |
 | [`take-over` of a second attempt is not checked for staleness](second-attempt-taken-over-unchecked.md) | fixed |
@@ -137,6 +152,7 @@
 | [A source waited for ever for a destination that had completed and lost its disk](source-never-hears-of-an-arrival.md) | fixed |
 | [A source that could not save an ending never learnt it](source-never-learnt-an-unsaved-ending.md) | fixed |
 | [A restarted source asked a dead VMM to pause for ever](source-spun-on-a-dead-vmm.md) | fixed |
+| [A sparse saved file was restored while the domain ran elsewhere](sparse-restore-ran-twice.md) | fixed |
 | [A host ran its paused copy of a VM that it had seen run since](stale-copy-runs-after-a-later-run.md) | fixed |
 | [A stale QEMU overwrites the true VM's data as it exits](stale-qemu-writes-as-it-exits.md) | fixed |
 | [A source that had been stalled handed over a VM that had been booted afresh beside it](stalled-agent-missed-a-fresh-boot.md) | fixed |
@@ -152,8 +168,10 @@
 | [A domain without a fence starts on its former host while an agent is down](unfenced-domain-starts-on-silence.md) | fixed |
 | [A launch kept other hosts out long after a cancel that was not heard](unheard-cancel-kept-hosts-out.md) | fixed |
 | [A restarted source says `unknown` of a managed move, and then `completed`](unknown-and-then-completed.md) | fixed |
+| [What the boot guard could not read or write counted as "no"](unreadable-departure-counted-as-none.md) | fixed |
 | [A cancel that the source's disk had missed was never told to the destination](unsaved-cancel-is-never-told.md) | fixed |
 | [An ending that the disk had missed was open again after the agent's restart](unsaved-ending-opens-again.md) | fixed |
+| [A vhost-user disk counted as no disk](vhost-user-disk-counted-as-none.md) | fixed |
 | [A VM that was left paused could be overlooked, or go unnoticed](vm-left-paused-goes-unnoticed.md) | fixed |
 | [A VM that was lost with its source did not pause the rollout](vm-lost-with-its-source-pauses-nothing.md) | fixed |
 | [The destination took a VM for a VMM that had died](vm-taken-for-a-dead-vmm.md) | fixed |

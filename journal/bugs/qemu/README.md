@@ -8,7 +8,10 @@
 | [A domain whose config drive was made anew could never move](config-drive-made-anew.md) | partly fixed |
 | [The vCPUs' vendor, address bits and enlightenments were not compared](cpu-settings-were-not-compared.md) | partly fixed |
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
+| [A copy of the top image alone landed on another base](incremental-copy-landed-on-another-base.md) | partly fixed |
 | [A VM was moved onto another volume of the same size](moved-onto-another-volume.md) | partly fixed |
+| [A disk's backend that connected in the pause wrote zeros over the guest's data](backend-connected-in-the-pause.md) | fixed |
+| [A vhost-user backend that restarted in precopy left stale memory](backend-restart-lost-its-log.md) | fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
 | [A dirty bitmap that was to be migrated was dropped in silence](bitmap-was-dropped-in-silence.md) | fixed |
 | [A stalled QEMU still had its blocker when the ending was told](blocker-outlasts-the-ending.md) | fixed |
@@ -26,6 +29,7 @@
 | [A guest's disk hung after the pause of a move that failed](disk-hangs-after-a-pause.md) | fixed |
 | [Two disks changed places in a move](disks-changed-places.md) | fixed |
 | [Disks without ids were compared with each other](disks-without-ids-were-mixed-up.md) | fixed |
+| [A dry run blamed a sound monitor when the disks were slow](dry-run-blamed-a-sound-monitor.md) | fixed |
 | [A dry run promised a VM that QEMU cannot migrate](dry-run-promised-a-blocked-vm.md) | fixed |
 | [A dry run promised a move onto a replaced base](dry-run-promised-a-replaced-base.md) | fixed |
 | [The checksum that an e1000e fills in did not arrive](e1000e-checksums-not-logged.md) | fixed |
@@ -38,6 +42,7 @@
 | [A LUKS disk could not move once its volume had been extended](extended-luks-volume-stayed.md) | fixed |
 | [An external BMC's watchdog could fire in a cut](external-bmc-watchdog.md) | fixed |
 | [A guest that kept its failover card held the move open](failover-card-held-the-move.md) | fixed |
+| [The drain of a vhost-user disk fired a watchdog, held up an exit, and let a save past](faults-of-the-drain.md) | fixed |
 | [Writes to the flash just before the stop were erased](flash-writes-were-erased.md) | fixed |
 | [A disk that had grown during a move arrived with its old size](grown-disk-arrived-short.md) | fixed |
 | [A guest that panicked or powered off as it was stopped ran on at the destination](guest-ends-as-it-is-stopped.md) | fixed |
@@ -72,6 +77,7 @@
 | [A move that was refused spoilt the checkpoints of the domain that stayed](refused-domain-lost-its-checkpoints.md) | fixed |
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
+| [A retry resumed a domain on an old copy of its disk](retry-resumed-on-an-old-copy.md) | fixed |
 | [QEMU aborted if the room for its threads was taken in the pause](room-for-threads-was-taken.md) | fixed |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
 | [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |
@@ -88,6 +94,7 @@
 | [qemu-storage-daemon finished a read after its queue had stopped](storage-daemon-writes-after-the-stop.md) | fixed |
 | [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
 | [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
+| [A domain was moved onto a vhost-user disk of another size](vhost-user-disk-was-not-compared.md) | fixed |
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
 | [A destination that had waited through offline work served an old base or size](waiting-destination-served-an-old-base.md) | fixed |
 | [A cut in postcopy fired the guest's watchdog](watchdog-fired-in-a-cut.md) | fixed |

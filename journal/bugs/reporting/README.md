@@ -36,6 +36,7 @@
 | [A `retry` that failed at once did not always say why](failed-retry-names-a-closed-lane.md) | fixed |
 | [A failed try was rewritten as completed, "with TLS"](failed-try-was-called-completed.md) | fixed |
 | [A move that had failed in the blackout became `unknown` if the guest then powered off](failure-in-the-blackout-became-unknown.md) | fixed |
+| [`explain` said that it lacked steps, because the round trip had shrunk](false-gap-from-an-old-round-trip.md) | fixed |
 | [A count of passes, or a move's progress, fell to 0 after a restart](figures-fall-after-a-restart.md) | fixed |
 | [The destination's first answer could erase why a move had failed](first-answer-erased-a-reason.md) | fixed |
 | [A name stood for an older move once the latest was forgotten](forgotten-move-uncovered-an-older.md) | fixed |

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [A restart with a new `link.listen` can find its port still in use](new-address-is-still-in-use.md) | open |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |
@@ -34,6 +33,7 @@
 | [Very long lines crashed `adopt` and `--check-config`](long-lines-crashed-adopt.md) | fixed |
 | [A VM was sent to a host that was shutting down, and died with it](move-begins-during-a-shutdown.md) | fixed |
 | [A name server that did not answer kept an agent from stopping](name-server-held-a-restart-up.md) | fixed |
+| [A restart with a new `link.listen` can find its port still in use](new-address-is-still-in-use.md) | fixed |
 | [`pageferry migrate` named a host to which the domain had not gone](order-named-the-wrong-host.md) | fixed |
 | [Orders that came together passed the limit of 32 moves](orders-together-passed-the-limit.md) | fixed |
 | [A manager was told REFUSED, and the same order then began](refused-order-began.md) | fixed |

@@ -7,6 +7,7 @@
 | [The trial of the packages once found a domain not running](package-trial-found-a-domain-not-running.md) | open |
 | [The judges excused too much, and blamed wrongly](judges-excused-too-much.md) | partly fixed |
 | [No random check troubled the fence, restarted a VMM or powered a guest off](random-checks-missed-the-worst-bugs.md) | partly fixed |
+| [Tests asserted on measured time, memory or scheduling, and failed by chance](tests-asserted-on-speed.md) | partly fixed |
 | [The chaos blamed a handover that its faults had left no time](chaos-left-a-handover-no-time.md) | fixed |
 | [The workload of chaos was made smaller after a seed had failed](chaos-workload-was-eased.md) | fixed |
 | [The tests had never run on Debian 13](debian-13-had-never-run-the-tests.md) | fixed |

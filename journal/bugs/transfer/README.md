@@ -19,6 +19,7 @@
 | [A host that refused a page of a memfd killed the VMM, or had stale bytes delivered](a-refused-page-of-a-memfd.md) | fixed |
 | [A stray boot in precopy barred the orders that would have saved the VM](boot-in-precopy-bars-every-order.md) | fixed |
 | [A fault found more bulk ahead of it than the bound](bulk-ahead-of-a-fault.md) | fixed |
+| [A cap on postcopy let a VM pause with all its memory still to send](cap-missed-what-was-put-back.md) | fixed |
 | [`--check-config` passed files with which the agent could not start](check-config-passed-bad-files.md) | fixed |
 | [`pageferry check` said "ready" of files with which the agent cannot start](check-passed-what-cannot-start.md) | fixed |
 | [`max-rate` with an empty name capped the whole host](empty-name-caps-the-host.md) | fixed |
