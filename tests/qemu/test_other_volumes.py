@@ -108,7 +108,8 @@ def test_a_newer_file_is_no_copy_of_one_that_was_written_in_precopy(rig, a, b):
     arriving = Counting(rig, b, QEMU, *raw(theirs), incoming=True)
     in_precopy(a, b)
     write(leaving)
-    theirs.touch()
+    later = ours.stat().st_mtime + 1  # A touch may come within the same tick of the clock.
+    os.utime(theirs, (later, later))
     a.switch_over("db1")
     assert finish(a, b) == "failed" and NO_COPY in arriving.log.read_text()
     leaving.await_counting()
