@@ -14,7 +14,8 @@ from rig.process import PATIENCE_S
 
 ATTACH, REPLY, BEGIN, PAUSE, LOAD, RESUME, END = range(7)
 STEER, PROGRESS, TIME_CALLBACKS = 15, 16, 17
-DESCRIBE, ASK_FENCE, PREALLOCATE, TIME_STEPS = 20, 21, 24, 27
+DESCRIBE, ASK_FENCE, PREALLOCATE, TIME_STEPS, KEEP_HOLES = 20, 21, 24, 27, 29
+REFUSED = TIME_CALLBACKS, TIME_STEPS, DESCRIBE, ASK_FENCE, PREALLOCATE, KEEP_HOLES
 SYS_USERFAULTFD = {"x86_64": 323, "aarch64": 282}[platform.machine()]
 UFFDIO_API = 0xC018AA3F
 # Missing and minor faults and write protection on shared memory, unpopulated and asynchronous.
@@ -126,7 +127,7 @@ class FakeVmm:
                     self.may_describe.wait()
                     self._send(message(REPLY, bytes([False, True])), [self.traits])
                     continue
-                if command in (TIME_CALLBACKS, TIME_STEPS, DESCRIBE, ASK_FENCE, PREALLOCATE):
+                if command in REFUSED:
                     self.commands += [command] * (command == TIME_CALLBACKS)
                     self._send(message(REPLY, b"\1" + struct.pack("=H", 2) + b"no\0"), [])
                     continue

@@ -11,6 +11,6 @@
 
 It comes after the ending, since collapsing maps blocks that have not been placed. It has a thread of its own, which the next move stops. The same trial found 93 to 200 µs for each page with 16 pages a call, and 500 to 760 µs with one, under 300 busy threads or vCPUs.
 
-`MADV_COLLAPSE` overrules the host's settings, and fills holes. So it is used only where the kernel calls the mapping `THPeligible`, and only on pages that have some data.
+`MADV_COLLAPSE` overrules the host's settings, and fills holes. So it is used only where the kernel calls the mapping `THPeligible`, and only on pages that have some data. A VM that was [not promised the holes in those](../bugs/transfer/thin-vm-swelled-on-huge-tmpfs.md) has only its whole pages collapsed.
 
 **Test.** `test_what_the_guest_has_touched_is_mapped_by_huge_pages`.

@@ -20,6 +20,7 @@ struct GuardedMapping::Guard {
   std::atomic<std::byte*> start;
   std::atomic<uint64_t> bytes;
   std::atomic<bool> broken;
+  std::atomic<bool> is_covered;  // The handler that has broken it is done.
   std::atomic<bool> has_met_poison;
   std::atomic<OnPoison> on_poison;
   std::atomic<uint64_t> zeros_from;
@@ -69,7 +70,10 @@ bool cover(const void* address, bool is_poisoned) {
     if (is_poisoned && guard.on_poison != OnPoison::kBreak) return false;
     if (is_poisoned) guard.has_met_poison = true;
     // A thread that loses this race faults again until the winner has mapped.
-    return guard.broken.exchange(true) || map_scratch(start, bytes);
+    if (guard.broken.exchange(true)) return true;
+    if (!map_scratch(start, bytes)) return false;
+    guard.is_covered = true;
+    return true;
   }
   return false;
 }
@@ -98,7 +102,7 @@ Guard* take_guard(std::span<std::byte> bytes, OnPoison on_poison) {
   for (Guard& guard : registry.guards) {
     if (guard.start != nullptr) continue;
     guard.bytes = bytes.size();
-    guard.broken = guard.has_met_poison = false;
+    guard.broken = guard.is_covered = guard.has_met_poison = false;
     guard.on_poison = on_poison;
     guard.zeros_from = UINT64_MAX;
     guard.start = bytes.data();
@@ -130,6 +134,28 @@ Result<GuardedMapping> GuardedMapping::map(const Fd& file, uint64_t offset, uint
 bool GuardedMapping::intact() const { return !guard_->broken; }
 
 bool GuardedMapping::has_met_poison() const { return guard_->has_met_poison; }
+
+Result<> GuardedMapping::mend(const Fd& file, uint64_t offset,
+                              const std::function<Result<>()>& prepare) const {
+  if (!guard_->is_covered) return {};
+  constexpr long kAccess = PROT_READ | PROT_WRITE;
+  constexpr long kFlags = MAP_SHARED | MAP_FIXED | MAP_NORESERVE;
+  // ThreadSanitizer would take mmap() for a write, beside those of other threads.
+  if (::syscall(SYS_mmap, bytes_.data(), bytes_.size(), kAccess, kFlags, long{file.get()},
+                offset) == -1) {
+    auto failure = fail_errno("mapping guest memory again");
+    map_scratch(bytes_.data(), bytes_.size());  // A failed MAP_FIXED may leave nothing there.
+    return failure;
+  }
+  ::madvise(bytes_.data(), bytes_.size(), MADV_DONTDUMP);
+  if (Result<> prepared = prepare(); !prepared) {
+    map_scratch(bytes_.data(), bytes_.size());
+    return prepared;
+  }
+  guard_->is_covered = false;
+  guard_->broken = false;
+  return {};
+}
 
 void GuardedMapping::zero_poison_from(uint64_t offset) const { guard_->zeros_from = offset; }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -25,6 +26,10 @@ class GuardedMapping {
   bool intact() const;
   // Whether it was a poisoned page that broke it.
   bool has_met_poison() const;
+  // Maps the file again in place of the scratch memory, has `prepare` set that mapping up, and only
+  // then makes it intact. It does nothing to a mapping that is intact, or still breaking. One
+  // thread at a time may call it.
+  Result<> mend(const Fd& file, uint64_t offset, const std::function<Result<>()>& prepare) const;
   // From `offset` on, a poisoned page becomes one of zeros, in this mapping alone, which stays
   // intact.
   void zero_poison_from(uint64_t offset) const;

@@ -19,6 +19,10 @@
 namespace pageferry {
 namespace {
 
+constexpr uint64_t kTransparentPageBytes = 2 * kMiB;
+// For the speed of transparent huge pages, a VM may grow by this fraction of what it holds.
+constexpr uint64_t kGrowthDivisor = 32;
+
 uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
 
 std::string how_to_get_huge_pages(const RegionFile& file, uint64_t page_bytes) {
@@ -102,12 +106,23 @@ void GuestMemory::note_hole(Extent extent, std::vector<Puncher::Hole>& holes) co
     holes.push_back({file.fd.get(), file.offset + extent.offset, extent.bytes});
 }
 
+uint64_t GuestMemory::bytes_in_file_of(size_t region) const {
+  uint64_t bytes = 0;
+  for (size_t other = 0; other < files_.size(); ++other)
+    bytes += ids_[other] == ids_[region] ? files_[other].bytes : 0;
+  return bytes;
+}
+
+bool GuestMemory::shares_its_file(size_t region) const {
+  struct stat status{};
+  return ::fstat(files_[region].fd.get(), &status) != 0 ||
+         std::cmp_greater(status.st_size, bytes_in_file_of(region));
+}
+
 // A file with a name keeps the huge pages that a mapping has reserved, long after its VMM has gone.
 void GuestMemory::note_reserve(size_t region, std::vector<Puncher::Hole>& holes) const {
   const int file = files_[region].fd.get();
-  uint64_t ours = 0;
-  for (size_t other = 0; other < files_.size(); ++other)
-    ours += ids_[other] == ids_[region] ? files_[other].bytes : 0;
+  const uint64_t ours = bytes_in_file_of(region);
   struct stat status{};
   if (!has_small_pages(region) && ::fstat(file, &status) == 0 && status.st_nlink > 0 &&
       std::cmp_equal(status.st_size, ours) && status.st_blocks * S_BLKSIZE < status.st_size)
@@ -127,6 +142,26 @@ Result<> GuestMemory::follow_numa_policy() const {
   for (size_t region = 0; region < files_.size(); ++region)
     PF_TRY(bind_to(mappings_[region].bytes(), files_[region].numa));
   return {};
+}
+
+bool GuestMemory::suits_huge_pages(uint64_t hole_bytes, uint64_t whole_hole_bytes) const {
+  uint64_t bytes = 0;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    if (!has_small_pages(region)) continue;
+    // Each range of the source's would lie across two huge pages of this file.
+    if (hole_bytes != 0 && files_[region].offset % kTransparentPageBytes != 0) return false;
+    bytes += files_[region].bytes;
+  }
+  return less(hole_bytes, whole_hole_bytes) <= less(bytes, hole_bytes) / kGrowthDivisor;
+}
+
+void GuestMemory::take_single_blocks() const {
+  mending_->takes_single_blocks = true;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    std::span bytes = mappings_[region].bytes();
+    // This fails only if the kernel has no transparent huge pages.
+    if (has_small_pages(region)) ::madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);
+  }
 }
 
 uint64_t GuestMemory::small_bytes_on(dev_t device) const {
@@ -179,17 +214,34 @@ Result<> GuestMemory::check_room(uint64_t hole_bytes, uint64_t free_bytes,
   return {};
 }
 
-void GuestMemory::zero(std::span<const Extent> extents, const Puncher& puncher,
-                       const Regions& kept_whole) const {
+Result<> GuestMemory::zero(std::span<const Extent> extents, const Puncher& puncher,
+                           const Regions& kept_whole) const {
   auto is_freed = [&](size_t region) { return has_small_pages(region) && !kept_whole[region]; };
   std::vector<Puncher::Hole> holes;
   for (Extent extent : extents) {
     if (is_freed(extent.region)) note_hole(extent, holes);
   }
   bool are_punched = puncher.punch(holes).has_value();
-  for (auto [region, offset, bytes] : extents) {
-    if (!is_freed(region) || !are_punched) std::memset(at(region, offset), 0, bytes);
+  for (Extent extent : extents) {
+    if (!is_freed(extent.region)) {
+      std::memset(at(extent.region, extent.offset), 0, extent.bytes);
+    } else if (!are_punched) {
+      PF_TRY(overwrite_data(extent));
+    }
   }
+  return {};
+}
+
+// A hole reads as zeros already, and the VM was not admitted for filling it.
+Result<> GuestMemory::overwrite_data(Extent extent) const {
+  Result<> had;
+  auto overwrite = [&](uint64_t offset, uint64_t bytes) {
+    had = allocate({extent.region, offset, bytes});
+    if (had) std::memset(at(extent.region, offset), 0, bytes);
+    return had.has_value();
+  };
+  visit_data(files_[extent.region], extent.offset, extent.bytes, std::ref(overwrite));
+  return had;
 }
 
 Result<> GuestMemory::allocate(Extent extent) const {
@@ -217,8 +269,12 @@ Result<> GuestMemory::peek(size_t region, uint64_t offset, std::span<std::byte> 
 }
 
 uint64_t GuestMemory::allocated_bytes(size_t region) const {
+  const RegionFile& file = files_[region];
   struct stat status{};
-  if (::fstat(files_[region].fd.get(), &status) != 0) return 0;
+  if (::fstat(file.fd.get(), &status) != 0) return 0;
+  if (has_small_pages(region) && std::cmp_greater(status.st_size, file.bytes)) {
+    if (std::optional<uint64_t> own = count_data(file, 0, file.bytes)) return *own;
+  }
   uint64_t bytes = status.st_blocks * S_BLKSIZE;
   for (size_t earlier = 0; earlier < region; ++earlier) {
     if (ids_[earlier] == ids_[region]) bytes -= std::min(bytes, files_[earlier].bytes);
@@ -230,6 +286,23 @@ uint64_t GuestMemory::hole_bytes() const {
   uint64_t bytes = 0;
   for (size_t region = 0; region < files_.size(); ++region) {
     if (has_small_pages(region)) bytes += files_[region].bytes - allocated_bytes(region);
+  }
+  return bytes;
+}
+
+uint64_t GuestMemory::whole_hole_bytes() const {
+  uint64_t bytes = 0;
+  for (size_t region = 0; region < files_.size(); ++region) {
+    const RegionFile& file = files_[region];
+    if (!has_small_pages(region) || allocated_bytes(region) == file.bytes) continue;
+    for (uint64_t at = 0; at < file.bytes;) {
+      // A range that begins with data needs no counting, and most ranges with data do.
+      const uint64_t data = may_hold_data(file, at, kBlockBytes)
+                                ? at
+                                : next_data(file, at, file.bytes, kTransparentPageBytes);
+      bytes += data - at;
+      at = data + kTransparentPageBytes;
+    }
   }
   return bytes;
 }
@@ -263,11 +336,31 @@ void GuestMemory::free_reserves() const {
 
 bool GuestMemory::intact() const { return std::ranges::all_of(mappings_, &GuardedMapping::intact); }
 
-Result<> GuestMemory::check_intact() const {
-  if (intact()) return {};
+Result<> GuestMemory::check_writes(uint64_t mends) const {
+  if (intact_since(mends)) return {};
   if (std::ranges::any_of(mappings_, &GuardedMapping::has_met_poison))
     return fail("a page of the VM cannot be written; look for a memory error in dmesg");
-  return fail(Error::Kind::kInvalid, "the VM's memory was cut short");
+  if (std::ranges::any_of(files_, has_shrunk))
+    return fail(Error::Kind::kInvalid, "the VM's memory was cut short");
+  auto broken = std::ranges::find_if_not(mappings_, &GuardedMapping::intact);
+  Error why = explain_shortage(broken == mappings_.end() ? 0 : broken - mappings_.begin());
+  if (Result<> mended = mend(); !mended) return fail("{}", mended.error().message);
+  return std::unexpected(why);
+}
+
+Result<> GuestMemory::mend() const {
+  std::unique_lock lock(mending_->mutex, std::try_to_lock);
+  if (!lock || intact()) return {};
+  PF_TRY(await_free_locks());
+  for (size_t region = 0; region < files_.size(); ++region) {
+    const RegionFile& file = files_[region];
+    PF_TRY(mappings_[region].mend(file.fd, file.offset, [&] {
+      ++mending_->count;
+      if (mending_->takes_single_blocks) take_single_blocks();
+      return bind_to(mappings_[region].bytes(), file.numa);
+    }));
+  }
+  return {};
 }
 
 Result<> GuestMemory::populate(Extent extent, int advice) const {

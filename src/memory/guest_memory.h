@@ -1,6 +1,8 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -50,6 +52,12 @@ class GuestMemory {
   // The second half of that, for an agent that carries on with another's arrival.
   Result<> follow_numa_policy() const;
 
+  // Destination: whether a VM with those holes grows by little if each of its small pages takes the
+  // transparent huge page around it.
+  bool suits_huge_pages(uint64_t hole_bytes, uint64_t whole_hole_bytes) const;
+  // Destination: has small pages allocated one by one from now on, whatever their tmpfs prefers.
+  void take_single_blocks() const;
+
   // Another arriving VM. The kernel calls the small pages free that it has yet to take.
   struct Promise {
     const GuestMemory* memory = nullptr;
@@ -68,9 +76,10 @@ class GuestMemory {
   Result<> allocate(Extent extent) const;
 
   // Destination: fills the extents with zeros. Small pages are freed instead, but for
-  // those of the regions in `kept_whole`.
-  void zero(std::span<const Extent> extents, const Puncher& puncher = {},
-            const Regions& kept_whole = {}) const;
+  // those of the regions in `kept_whole`. If they cannot be freed, it overwrites their data and
+  // fills no hole. That fails as allocate() does, and some extents then still hold their data.
+  Result<> zero(std::span<const Extent> extents, const Puncher& puncher = {},
+                const Regions& kept_whole = {}) const;
 
   // Maps the extent for reading, so that sending it takes no page faults. That allocates its holes.
   // Once the mapping is no longer intact, it only checks that peek() can stand in.
@@ -81,12 +90,18 @@ class GuestMemory {
   // kernel has lost a page, as to a memory error.
   Result<> peek(size_t region, uint64_t offset, std::span<std::byte> into) const;
 
-  // The memory that the region's file holds now, up to the region's size. What a file of several
-  // regions holds is counted once, for the first of them that have room for it.
+  // The memory that the region holds now. If it has only a part of its file, that takes time for
+  // each small page. The kernel counts huge pages only by the file, so those of a shared file go to
+  // the first regions that have room for them.
   uint64_t allocated_bytes(size_t region) const;
+  // Whether its file has room for more than this VM's regions, such as another VM's.
+  bool shares_its_file(size_t region) const;
 
   // How much of the regions of small pages is not allocated.
   uint64_t hole_bytes() const;
+  // The part of that which lies in aligned ranges of 2 MiB without any data. It may take time for
+  // each page.
+  uint64_t whole_hole_bytes() const;
   Regions regions_without_holes() const;
 
   // Frees all memory, for the VMM too. Touching it afterwards allocates it again.
@@ -99,24 +114,40 @@ class GuestMemory {
   // and before trusting the copy. A system call that is given such an address fails with EFAULT
   // instead.
   bool intact() const;
-  // Says why it is not. kInvalid means that the memory is gone, and not only one poisoned page.
-  Result<> check_intact() const;
+  // Destination: how often a broken mapping has been mended. Read it before a copy, and ask with
+  // it afterwards, since another thread may have mended the mapping in between.
+  uint64_t mends() const { return mending_->count; }
+  bool intact_since(uint64_t mends) const { return intact() && mends == this->mends(); }
+  // Says why writes since then may have been lost. kInvalid means that a file has shrunk, so that
+  // the memory is gone. If the host only had no page to give, this mends the mapping, and the
+  // writes can be made again.
+  Result<> check_writes(uint64_t mends) const;
 
  private:
+  struct Mending {
+    std::mutex mutex;
+    std::atomic<uint64_t> count = 0;
+    std::atomic<bool> takes_single_blocks = false;  // A new mapping has to be told again.
+  };
+
   GuestMemory() = default;
 
+  Result<> mend() const;
+  Result<> overwrite_data(Extent extent) const;
   void note_reserve(size_t region, std::vector<Puncher::Hole>& holes) const;
   // Adds the extent to `holes` unless it is one already.
   void note_hole(Extent extent, std::vector<Puncher::Hole>& holes) const;
   Result<> populate(Extent extent, int advice) const;
   Error explain_shortage(size_t region) const;
   Result<uint64_t> room_for(size_t region, uint64_t needed, std::span<const Promise> others) const;
+  uint64_t bytes_in_file_of(size_t region) const;
   uint64_t small_bytes_on(dev_t device) const;
 
   VmmLayout layout_;
   std::vector<RegionFile> files_;
   std::vector<FileId> ids_;
   std::vector<GuardedMapping> mappings_;
+  std::unique_ptr<Mending> mending_ = std::make_unique<Mending>();
 };
 
 }  // namespace pageferry

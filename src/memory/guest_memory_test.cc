@@ -88,6 +88,7 @@ TEST_P(GuestMemoryTest, SurvivesAShrunkFile) {
   write(5);
   EXPECT_FALSE(memory.intact());
   EXPECT_TRUE(untouched.intact());
+  EXPECT_EQ(memory.check_writes(0).error().kind, Error::Kind::kInvalid);
 }
 
 TEST_P(GuestMemoryTest, MemoryWhoseMappingOnceBrokeCanStillBeSent) {
@@ -157,6 +158,45 @@ TEST(GuestMemory, SaysHowManyHugePagesItNeeds) {
   Result<> allocated = memory.allocate({0, 0, 2 * kMiB});
   EXPECT_THAT(allocated, FailsWith("needs 7 of 2.00 MiB"));
   EXPECT_THAT(allocated, FailsWith("hugepages-2048kB/nr_hugepages"));
+}
+
+TEST(GuestMemory, AWriteThatFindsNoRoomCanBeMadeAgain) {
+  Fd context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  if (!context) GTEST_SKIP() << "tmpfs cannot be mounted";
+  ::fsconfig(context.get(), FSCONFIG_SET_STRING, "size", "8k", 0);
+  ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  Fd root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  Fd filler(::openat(root.get(), "filler", O_RDWR | O_CREAT, 0600));
+  Fd file(::openat(root.get(), "guest", O_RDWR | O_CREAT, 0600));
+  ASSERT_EQ(::fallocate(filler.get(), 0, 0, kBlockBytes), 0);
+  ASSERT_EQ(::ftruncate(file.get(), kMiB), 0);
+  GuestMemory memory = must(map({std::move(file), 0, kMiB, kGiB}));
+  *memory.at(0, 0) = std::byte{1};
+
+  const uint64_t before = memory.mends();
+  *memory.at(0, kBlockBytes) = std::byte{2};
+  Result<> lost = memory.check_writes(before);
+  EXPECT_THAT(lost, FailsWith("no room"));
+  EXPECT_NE(lost.error().kind, Error::Kind::kInvalid);
+  // Another thread's write has been lost too, though the mapping is intact again.
+  EXPECT_THAT(memory.check_writes(before), FailsWith("no room"));
+
+  ASSERT_EQ(::ftruncate(filler.get(), 0), 0);
+  const uint64_t after = memory.mends();
+  *memory.at(0, kBlockBytes) = std::byte{2};
+  must(memory.check_writes(after));
+  std::byte stored{};
+  must(memory.peek(0, kBlockBytes, {&stored, 1}));
+  EXPECT_EQ(stored, std::byte{2});
+  EXPECT_EQ(*memory.at(0, 0), std::byte{1});
+}
+
+TEST(GuestMemory, CountsTheHolesThatAreWholeHugePages) {
+  auto region = TestRegion::create(kBlockBytes, 6 * 512 + 1);
+  GuestMemory memory = region->map();
+  EXPECT_EQ(memory.whole_hole_bytes(), 12 * kMiB + kBlockBytes);
+  *region->page(0) = *region->page(3 * 512 - 1) = *region->page(6 * 512) = 1;
+  EXPECT_EQ(memory.whole_hole_bytes(), 8 * kMiB);
 }
 
 TEST(GuestMemoryDeathTest, LeavesOtherBusErrorsFatal) {

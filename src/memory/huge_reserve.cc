@@ -77,7 +77,8 @@ bool HugeReserve::Claim::make() {
 Result<> HugeReserve::Claim::allocate(Extent extent) {
   if (memory_.has_small_pages(extent.region)) return memory_.allocate(extent);
   ScopedLock lock(reserve_.mutex_);
-  while (yields_ && (reserve_.line_.empty() || reserve_.line_.front() != this)) {
+  while (yields_ &&
+         (reserve_.is_closed_ || reserve_.line_.empty() || reserve_.line_.front() != this)) {
     if (std::ranges::count(reserve_.line_, this) == 0) return fail("the migration has ended");
     reserve_.left_.wait(lock);
   }
@@ -95,6 +96,11 @@ void HugeReserve::Claim::withdraw() {
   ScopedLock lock(reserve_.mutex_);
   std::erase(reserve_.line_, this);
   reserve_.left_.notify_all();
+}
+
+void HugeReserve::close() {
+  ScopedLock lock(mutex_);
+  is_closed_ = true;
 }
 
 // Others allocate meanwhile. What they lack is read before what is free, which errs on the safe
@@ -123,8 +129,10 @@ uint64_t HugeReserve::lacking_bytes(uint64_t page_bytes, uint64_t nodes) const {
     for (size_t region = 0; region < memory.files().size(); ++region) {
       const RegionFile& file = memory.files()[region];
       bool shares_a_node = nodes == 0 || file.numa.nodes == 0 || (file.numa.nodes & nodes) != 0;
-      if (memory.shapes()[region].page_bytes == page_bytes && shares_a_node)
-        bytes += file.bytes - memory.allocated_bytes(region);
+      if (memory.shapes()[region].page_bytes != page_bytes || !shares_a_node) continue;
+      // The pages of a shared file may be another VM's.
+      bytes += memory.shares_its_file(region) ? std::min(file.bytes, claim->unallocated_bytes_)
+                                              : file.bytes - memory.allocated_bytes(region);
     }
   }
   return bytes;

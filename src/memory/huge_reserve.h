@@ -44,6 +44,10 @@ class HugeReserve {
   // /proc and /sys are read below `root`.
   explicit HugeReserve(std::filesystem::path root = "/") : root_(std::move(root)) {}
 
+  // For an agent that stops. Its claims are withdrawn, but their pages stay promised, so no claim
+  // that waits for others may go on.
+  void close();
+
  private:
   bool has_room_for_all(uint64_t page_bytes) const PF_REQUIRES(mutex_);
   // Of the regions that may take such pages from one of `nodes`, or from any if that is 0.
@@ -52,6 +56,7 @@ class HugeReserve {
   const std::filesystem::path root_;
   CheckedMutex mutex_;
   std::condition_variable left_;
+  bool is_closed_ PF_GUARDED_BY(mutex_) = false;
   std::vector<const Claim*> line_ PF_GUARDED_BY(mutex_);  // Oldest first.
 };
 

@@ -121,6 +121,30 @@ TEST_F(HugeReserveTest, AVmThatDoesNotFitAllocatesOnlyAfterThoseAheadOfIt) {
   EXPECT_TRUE(had.get());
 }
 
+TEST_F(HugeReserveTest, NoWaitingVmTakesPromisedPagesAsTheAgentStops) {
+  set_free_pages(7, 100);
+  Arrival first(reserve_, *region_, 0b01), second(reserve_, *other_, 0b01);
+  ASSERT_TRUE(first.claim.make());
+  ASSERT_FALSE(second.claim.make());
+  auto had = std::async(std::launch::async, [&] { return second.allocate(0, 4); });
+  reserve_.close();
+  first.claim.withdraw();
+  EXPECT_EQ(had.wait_for(50ms), std::future_status::timeout);
+  second.claim.withdraw();
+  EXPECT_FALSE(had.get());
+  EXPECT_EQ(second.memory.allocated_bytes(0), 0);
+}
+
+TEST_F(HugeReserveTest, ANeighboursPagesInASharedFileAreNotTheVmsOwn) {
+  set_free_pages(1, 100);
+  *region_->page(2) = *region_->page(3) = 1;
+  RegionFile file = region_->file();
+  file.bytes = 2 * kPageBytes;
+  file.numa = {MPOL_BIND, 0b01};
+  GuestMemory memory = must(GuestMemory::map({&file, 1}));
+  EXPECT_FALSE(HugeReserve::Claim(reserve_, memory).make());
+}
+
 TEST_F(HugeReserveTest, VmsThatFitDoNotWaitForEachOther) {
   set_free_pages(8, 100);
   Arrival first(reserve_, *region_, 0b01), second(reserve_, *other_, 0b01);

@@ -72,7 +72,8 @@ uint64_t seek_data(const RegionFile& region, uint64_t from) {
   return errno == ENXIO && is_long_enough(region) ? region.bytes : from;
 }
 
-// How many of these bytes are in memory or in swap. Nothing if the kernel cannot be asked.
+}  // namespace
+
 std::optional<uint64_t> count_data(const RegionFile& region, uint64_t offset, uint64_t bytes) {
   const uint64_t range[] = {region.offset + offset, bytes};
   linux_abi::CacheCounts counts{};
@@ -90,8 +91,6 @@ bool visit_data(const RegionFile& region, uint64_t offset, uint64_t bytes, const
   return visit_data(region, offset, half, visit) &&
          visit_data(region, offset + half, bytes - half, visit);
 }
-
-}  // namespace
 
 Result<VmmLayout> validate_regions(std::span<const RegionFile> regions) {
   VmmLayout layout;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "memory/layout.h"
@@ -33,12 +34,18 @@ Result<> punch_out(const RegionFile& region);
 // `limit`. What lies before it is a hole.
 uint64_t next_data(const RegionFile& region, uint64_t from, uint64_t limit, uint64_t grain);
 bool may_hold_data(const RegionFile& region, uint64_t offset, uint64_t bytes);
+// How many of these bytes are in memory or in swap. Nothing if the kernel cannot be asked. All of
+// hugetlbfs counts.
+std::optional<uint64_t> count_data(const RegionFile& region, uint64_t offset, uint64_t bytes);
 
 // Calls `visit(offset, bytes)` on all that is not a hole, in rising order and at most `step` bytes
 // at a time, until it returns false.
 using VisitData = std::function<bool(uint64_t, uint64_t)>;
 void for_each_data(const RegionFile& region, uint64_t step, const VisitData& visit);
-// The same by lseek(), for the VMM, whose sandbox may end it for a call that it does not know.
+// The same within one range, as a whole. Where the kernel cannot be asked, all of it is visited.
+bool visit_data(const RegionFile& region, uint64_t offset, uint64_t bytes, const VisitData& visit);
+// As for_each_data(), by lseek(), for the VMM, whose sandbox may end it for a call that it does not
+// know.
 void seek_each_data(const RegionFile& region, uint64_t step, const VisitData& visit);
 
 }  // namespace pageferry

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from rig.process import PATIENCE_S
 
-VERSION, OLDEST_VERSION = 10, 9
+VERSION, OLDEST_VERSION = 11, 9
 GREETING = b"PLAIN"  # What both ends of a stream without TLS begin with.
 BLOCK, CHUNK, ALL_BLOCKS = 4096, 64 * 4096, 2**64 - 1
 MAX_STATE, DEBRIEF_PART = 64 << 20, 4096
@@ -52,6 +52,7 @@ class Hello(NamedTuple):
     domain: bytes | None = None  # These three come only with MOVE_KEY.
     move_key: bytes | None = None
     key_is_for_stream: bool | None = None
+    whole_hole_bytes: int = 0  # From version 11 on.
 
 
 class Reject(NamedTuple):
@@ -211,7 +212,7 @@ _TEXT = _Items(1)
 # In the order of their type numbers. A field is a struct code, or _Items.
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB", _Items(8, "B"), _TEXT, "B")
-    + ("16s", "32s", "B"),
+    + ("16s", "32s", "B", "Q"),
     Reject: ("B", _TEXT, "B"),
     Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBBBBBB")
     + (*"BBBB", _Items(8, "B"), "B", _Items(8, "B")),
@@ -254,9 +255,9 @@ def wrap(type_number, body):
 def encode(frame, added=b""):
     """`added` stands for the fields of a later version."""
     body = b""
-    for field, value in zip(_FIELDS[type(frame)], frame):
-        if value is None:
-            break
+    for field, name, value in zip(_FIELDS[type(frame)], frame._fields, frame):
+        if value is None or (name == "whole_hole_bytes" and frame.version < 11):
+            continue
         if isinstance(field, _Items):
             body += struct.pack("<" + field.count, len(value) // field.size) + value
         else:
@@ -269,12 +270,19 @@ def bytes_after(head):
     return struct.unpack_from("<H", head, 2)[0] + CHECKSUM
 
 
+def _is_left_out(name, hello):
+    if name in ("domain", "move_key", "key_is_for_stream"):
+        return hello.purpose != Purpose.MOVE_KEY
+    return name == "whole_hole_bytes" and hello.version < 11
+
+
 def decode(raw):
     assert checksum(raw[:-CHECKSUM]) == raw[-CHECKSUM:]
     kind, at, values = TYPES[struct.unpack_from("<H", raw)[0]], PREFIX, []
     for field in _FIELDS[kind]:
-        if kind is Hello and field == "16s" and at == len(raw) - CHECKSUM:
-            break
+        if kind is Hello and _is_left_out(Hello._fields[len(values)], Hello(*values)):
+            values.append(Hello()[len(values)])
+            continue
         # These two are shorter in version 9.
         if kind in (Status, Prospect) and at == len(raw) - CHECKSUM and kind(*values).version == 9:
             values.append(None)

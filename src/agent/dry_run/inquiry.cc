@@ -84,9 +84,7 @@ uint64_t set_aside_for(const VmmSession& vmm, uint64_t page_bytes,
 Result<> check_room_in_files(Host& host, const VmmSession& vmm, uint64_t hole_bytes,
                              const std::filesystem::path& root) {
   hole_bytes = std::min(hole_bytes, UINT64_MAX / 2) + set_aside_for(vmm, kBlockBytes, root);
-  return host.arriving_holes.with([&](const auto& arriving) {
-    return vmm.memory().check_room(hole_bytes, UINT64_MAX, Host::promises_beside(vmm, arriving));
-  });
+  return host.promised_room.check_files(vmm, hole_bytes);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -14,6 +13,7 @@
 #include "agent/host/records/history.h"
 #include "agent/host/resources/host_facts.h"
 #include "agent/host/resources/metrics.h"
+#include "agent/host/resources/promised_room.h"
 #include "agent/host/resources/spare_memory.h"
 #include "agent/host/resources/system_runtime.h"
 #include "agent/host/vmms/launcher.h"
@@ -61,6 +61,16 @@ struct Host {
     std::vector<uid_t> users;
     for (const Config::Owner& owner : config.local.vm_owners) users.push_back(owner.user);
     return users;
+  }
+
+  std::vector<std::string> open_arrivals() const {
+    std::vector<std::string> ids;
+    for (const v1::Migration& past : history->all()) {
+      if (past.role() == v1::ROLE_DESTINATION && past.outcome() == v1::OUTCOME_UNSPECIFIED &&
+          past.boot_id() == boot_id)
+        ids.push_back(past.id());
+    }
+    return ids;
   }
 
   // Beside others that share the memory's bandwidth.
@@ -111,18 +121,9 @@ struct Host {
   Acquaintances acquaintances{config.local.vmm_socket};
   SpareMemory spare_memory;
   HugeReserve huge_reserve;
-  // The VMs that have been found room for, and how much of each will stay a hole.
-  using ArrivingHoles = std::map<const VmmSession*, uint64_t>;
-  Synchronized<ArrivingHoles> arriving_holes;
-  static std::vector<GuestMemory::Promise> promises_beside(const VmmSession& vm,
-                                                           const ArrivingHoles& arriving) {
-    std::vector<GuestMemory::Promise> promises;
-    for (const auto& [other, holes] : arriving) {
-      if (other != &vm && other->alive() && !other->gone())
-        promises.push_back({&other->memory(), holes});
-    }
-    return promises;
-  }
+  PromisedRoom promised_room;
+  // The ids of the arrivals that the last agent left open, and that this one has yet to pick up.
+  Synchronized<std::vector<std::string>> earlier_arrivals{open_arrivals()};
   Metrics metrics;
   std::atomic<bool> is_stopping = false;
   mutable Watchdog watchdog;

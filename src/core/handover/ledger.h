@@ -121,7 +121,10 @@ struct Marks {
   // that has answered, the ledger is_given_back().
   uint8_t was_asked_back = 0;
   Audit audit = Audit::kNone;
-  uint64_t stale_blocks = 0;  // That the audit has found.
+  uint64_t stale_blocks = 0;      // That the audit has found.
+  uint64_t whole_hole_bytes = 0;  // As the source's first Hello said.
+  // The destination has promised the VM all other holes too, so it may take transparent huge pages.
+  uint8_t fills_huge_pages = 0;
 };
 
 // A source's `handed_over` may be of an attempt that it has left.
