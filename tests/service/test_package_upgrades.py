@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from support import ROOT
-from support.libvirt.adopt import AGENT_TOML, PACKAGING, host  # noqa: F401
+from support.libvirt.adopt import PACKAGING, host  # noqa: F401
 
 ON_A_HOST = ["pageferry", "pageferry-agent", "libpageferry0", "pageferry-qemu", "pageferry-libvirt"]
 
@@ -58,26 +58,28 @@ def have_own_share(host):  # noqa: F811
     host.wrapper += ["sh", "-ec", own_share, share]
 
 
-def test_an_upgrade_asks_nothing_about_the_hosts_configuration(host):  # noqa: F811
-    listed = (PACKAGING / "debian/pageferry-agent.install").read_text()
-    folder = re.search(r"agent.toml (\S+)", listed)[1]
+@pytest.mark.parametrize("daemon", ["agent", "planner"])
+def test_an_upgrade_asks_nothing_about_the_hosts_configuration(host, daemon):  # noqa: F811
+    package, config = f"pageferry-{daemon}", f"/etc/pageferry/{daemon}.toml"
+    listed = (PACKAGING / f"debian/{package}.install").read_text()
+    folder = re.search(rf"{daemon}.toml (\S+)", listed)[1]
     have_own_share(host)
 
     def install(version):
-        files = {f"{folder}/agent.toml": f"# Sample {version}\n".encode()}
-        for script in PACKAGING.glob("debian/pageferry-agent.post*"):
+        files = {f"{folder}/{daemon}.toml": f"# Sample {version}\n".encode()}
+        for script in PACKAGING.glob(f"debian/{package}.post*"):
             files[f"DEBIAN/{script.suffix[1:]}"] = script.read_bytes()
         if folder.startswith("etc"):  # As debhelper does.
-            files["DEBIAN/conffiles"] = f"{AGENT_TOML}\n".encode()
-        host.install("pageferry-agent", version, files)
+            files["DEBIAN/conffiles"] = f"{config}\n".encode()
+        host.install(package, version, files)
 
-    host.run(f"rm {AGENT_TOML}")
+    host.run(f"rm -f {config}")
     install(1)
-    assert host.read(AGENT_TOML) == "# Sample 1\n"
-    host.write(AGENT_TOML, "# Edited\n")
+    assert host.read(config) == "# Sample 1\n"
+    host.write(config, "# Edited\n")
     install(2)
-    assert host.read(AGENT_TOML) == "# Edited\n"
-    host.run(f"dpkg --purge pageferry-agent; [ ! -e {AGENT_TOML} ]")
+    assert host.read(config) == "# Edited\n"
+    host.run(f"dpkg --purge {package}; [ ! -e {config} ]")
 
 
 @pytest.mark.parametrize("edit", ["", "# Edited\n"], ids=["unedited", "edited"])
@@ -101,6 +103,28 @@ def test_an_upgrade_renews_move_domain_or_keeps_it_and_asks_nothing(host, edit):
     host.install("pageferry-libvirt", 9, files)
     assert host.read(script) == (released + edit if edit else sample)
     host.run(f"[ -x {script} ]; dpkg --purge pageferry-libvirt; [ ! -e {script} ]")
+
+
+@pytest.mark.parametrize("edit", ["", "# Edited\n"], ids=["unedited", "edited"])
+def test_a_rollback_brings_the_older_move_domain_back_or_keeps_a_sites_own(
+    host, edit
+):  # noqa: F811
+    script, sample = "/etc/pageferry/move-domain", "usr/share/pageferry/move-domain"
+    commit = (ROOT / "lab/RELEASE").read_text().split()[0]
+    older, newer = {sample: b"# Older\n"}, {sample: b"# Newer\n"}
+    for name in "postinst", "prerm":
+        path = f"packaging/debian/pageferry-libvirt.{name}"
+        older[f"DEBIAN/{name}"] = git("show", f"{commit}:{path}").encode()
+        newer[f"DEBIAN/{name}"] = (ROOT / path).read_bytes()
+    have_own_share(host)
+    host.install("pageferry-libvirt", 9, newer)
+    host.write(script, before := "# Newer\n" + edit, 0o755)
+
+    with pytest.raises(AssertionError, match="pre-installation"):
+        host.install("pageferry-libvirt", 7, older | {"DEBIAN/preinst": b"#!/bin/sh\nexit 1\n"})
+    assert host.read(script) == before
+    host.install("pageferry-libvirt", 8, older)
+    assert host.read(script) == (before if edit else "# Older\n")
 
 
 def test_installing_libvirts_part_later_starts_the_target_of_a_shutdown(host):  # noqa: F811
