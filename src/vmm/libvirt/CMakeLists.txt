@@ -9,7 +9,7 @@ pageferry_library(libvirt
 
 # The proxy is part of the adapter.
 target_sources(pageferry-qemu PRIVATE
-  backend_files.cc discard_hook.cc managed_vm.cc proxy.cc virtio_mem_offer.cc)
+  backend_files.cc discard_hook.cc managed_vm.cc proxy.cc tls_end_hook.cc virtio_mem_offer.cc)
 target_link_libraries(pageferry-qemu PRIVATE pf_libvirt)
 
 add_executable(emulator main.cc)

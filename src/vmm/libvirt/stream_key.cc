@@ -30,6 +30,17 @@ void StreamKey::end() {
   forget();
 }
 
+// QEMU's cancel shuts only the main channel, and then waits for the threads that write to the
+// others. Under TLS their sockets are often full, and a destination that has exited may leave them
+// so for minutes. `yank` shuts them all.
+void StreamKey::handle_status(const std::string& status) {
+  if (!is_loaded() || is_destination() || !preferences_.is_parallel()) return;
+  if (status != "cancelling" && status != "failed") return;
+  const Json instances = Json::array({{{"type", "migration"}}});
+  give_qemu({.command = {{"execute", "yank"}, {"arguments", {{"instances", instances}}}},
+             .if_refused = [](const std::string&) {}});  // It has ended by itself.
+}
+
 void StreamKey::hide_in(Json& parameters) const {
   if (text_in(parameters, "tls-creds") == id()) parameters["tls-creds"] = "";
 }

@@ -22,6 +22,8 @@ class StreamKey final : public MoveKey {
   void stop_awaiting();
   // libvirt's job has ended, and QEMU has no migration that could still need the key.
   void end();
+  // Takes each status that QEMU's own migration goes into.
+  void handle_status(const std::string& status);
 
   // Whether the move goes without the postcopy that libvirt has permitted.
   bool lacks_postcopy() const { return is_loaded() && key_.lacks_postcopy; }
