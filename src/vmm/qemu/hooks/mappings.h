@@ -22,7 +22,8 @@ std::vector<MapsEntry> shared_mappings_of(const std::filesystem::path& process);
 
 // A store through another process's mapping leaves no mark in QEMU's dirty log. This fails if a
 // process that we may look at has such a mapping of the bytes of a file that one of `ours` maps. An
-// agent maps a running VM's memory only for reading. A process that is stuck is passed over.
+// agent maps a running VM's memory only for reading. It also fails if the search does. A process
+// that is hidden or stuck is left to the audit, since any tenant could be one.
 Result<> check_no_other_writers(std::vector<MapsEntry> ours, const std::set<pid_t>& excused = {});
 
 // The processes at the other ends of this one's Unix sockets.
