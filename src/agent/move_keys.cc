@@ -77,8 +77,9 @@ Result<> MoveKeys::serve(const Fd& socket, const std::string& vm, pid_t process)
                           .move_key = draw_random<wire::MoveKey>(),
                           .key_is_for_stream = request.is_for_stream};
   KeyMessage message = message_with(offer.move_key);
-  message.lacks_postcopy =
-      PF_TRY(give_key_to_destination(host_, offer, printable(request.text))).lacks_postcopy;
+  const std::string address = printable(request.text);
+  message.lacks_postcopy = PF_TRY(give_key_to_destination(host_, offer, address)).lacks_postcopy;
+  takers_.with([&](auto& all) { all.insert(address); });
   return send(socket, message);
 }
 

@@ -27,6 +27,9 @@ class MoveKeys {
   // has yet to take the key; ask again then.
   std::optional<wire::Frame> answer(const wire::Hello& hello);
 
+  // Whether an agent at that IP address has taken a key from this one.
+  bool was_taken_at(const std::string& address) const { return takers_.load().contains(address); }
+
  private:
   // A domain, and whether the key is for QEMU's stream.
   using Use = std::pair<Uuid, bool>;
@@ -48,6 +51,7 @@ class MoveKeys {
   const EventFd stop_;
   Synchronized<std::map<Use, Waiter>> waiters_;
   Synchronized<std::multiset<pid_t>> callers_;
+  Synchronized<std::set<std::string>> takers_;
   ThreadGroup threads_;
   std::jthread acceptor_;
 };

@@ -18,7 +18,7 @@
 **A hole in the first fix.** The new test still saw "drained" in 1 of 100 crowded runs, whose logs were not kept. An agent lists an exiting QEMU as running when neither that nor libvirtd answers, and the planner took that for a domain that had stayed. A unit test showed this path, and it is closed. A postcopy so short that the agent hears only of its end now counts too.
 
 **The source's own word.** Of a move that somebody else began, `pageferry status` still said `completed`. The source's agent now keeps such a postcopy open, and asks the destination's agent every 200 ms. That says "not yet" while its libvirtd is silent or has the incoming job, and "gone" if that libvirtd has restarted during the move and lacks the domain. The outcome is `unknown` after "gone", or 30 s after the source's libvirt has finished without the destination's.
-The question is a dry run's hello, so an agent of b1b81e6d answers it without objecting. Any such answer, or none in 3 s, leaves QEMU's word.
+The question is a dry run's hello, so an agent of b1b81e6d answers it without objecting.
 
 Nothing at the source alone tells the two endings apart. Each was recorded twice with and twice without `--p2p`, on libvirt 9.0:
 
@@ -31,6 +31,6 @@ Nothing at the source alone tells the two endings apart. Each was recorded twice
 
 A missing domain alone is no objection, since a sound one may have been shut down or moved on before the question.
 
-**What stays.** The source says `completed` if it cannot ask an agent of today's at the destination's address, as after a tunnelled move, or if the domain goes by its UUID. A drain then finds the loss if a planner saw the waiting QEMU.
+**Silence** at first counted as no objection. That has [its own page](silence-passed-for-a-completed-postcopy.md).
 
 **Tests.** `test_the_destinations_libvirtd_stalls_as_postcopy_begins`, the suite `CompletedByQemu`, `Attempts.OfQemusPostcopyEndByTheDestinationsAnswer`, and `DomainFate.QemusPostcopyIsUnknownIfItsOrderHasFailed`.

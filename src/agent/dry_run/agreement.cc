@@ -105,9 +105,9 @@ Result<std::string> find_agent_at(const Host& host, const wire::Hello& question,
   return agree(host, address, kPatience, call);
 }
 
-std::string ask_for_objection(const Host& host, const wire::Hello& question,
-                              const std::string& address) {
-  std::string objection;
+Lookup<std::string> ask_for_objection(const Host& host, const wire::Hello& question,
+                                      const std::string& address) {
+  std::optional<std::string> objection;
   auto ask_once = [&](const Record& record, const Rest& rest) -> Result<Inquiry> {
     Result<Inquiry> answer = ask(host, record, Channel::kBulk, question, rest);
     if (answer) return answer;
@@ -116,8 +116,9 @@ std::string ask_for_objection(const Host& host, const wire::Hello& question,
     objection = error.message;
     return Inquiry{};
   };
-  std::ignore = agree(host, address, kPatienceForObjection, ask_once);
-  return objection;
+  PF_TRY(agree(host, address, kPatienceForObjection, ask_once));
+  if (!objection) return std::nullopt;
+  return *objection;
 }
 
 }  // namespace pageferry

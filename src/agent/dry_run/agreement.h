@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/host/host.h"
+#include "base/lookup.h"
 #include "core/handover/ledger.h"
 #include "wire/frames.h"
 
@@ -22,9 +23,9 @@ Result<wire::Prospect> give_key_to_destination(const Host& host, wire::Hello off
 Result<std::string> find_agent_at(const Host& host, const wire::Hello& question,
                                   const std::string& address);
 
-// Sends `question` to the agent at that address, and returns the reason if that rejects it. It is
-// empty after any other answer, or none.
-std::string ask_for_objection(const Host& host, const wire::Hello& question,
-                              const std::string& address);
+// Sends `question` to the agent at that address, and finds the reason if that rejects it. The
+// objection is unknown unless an agent has answered.
+Lookup<std::string> ask_for_objection(const Host& host, const wire::Hello& question,
+                                      const std::string& address);
 
 }  // namespace pageferry

@@ -88,7 +88,7 @@ LibvirtControl::Accounts LibvirtControl::gather(std::string_view vm) {
 
 LibvirtControl::Accounts LibvirtControl::gather_with_present_state() {
   Accounts all = gather();
-  const std::vector<v1::Vm> domains = domains_->list().value_or(std::vector<v1::Vm>());
+  const std::vector<v1::Vm> domains = domains_->list_or_recall();
   for (const v1::Vm& domain : domains) {
     if (Account* latest = latest_of(all, domain.name())) add_present_state(*latest, all, domains);
   }
@@ -216,7 +216,7 @@ Result<LibvirtControl::Account> LibvirtControl::find(std::string_view id_or_vm) 
     if (!latest || latest->id() != meant->status.id()) return *meant;
   }
   std::vector<v1::Vm> domains;
-  if (is_libvirts) domains = domains_->list().value_or(domains);
+  if (is_libvirts) domains = domains_->list_or_recall();
   add_present_state(*meant, all, domains);
   return *meant;
 }

@@ -144,6 +144,7 @@ void Attempts::note(const v1::Migration& attempt) {
     news.set_memory_bytes(known->memory_bytes());
     news.set_started_steady_ms(known->started_steady_ms());
     if (known->used_qemus_postcopy()) news.set_used_qemus_postcopy(true);
+    news.set_destination_has_agent(known->destination_has_agent());
     if (has_ended_postcopy(*known)) return false;  // Only note_answer() changes it now.
     reopen_to_ask_destination(news);
     if (google::protobuf::util::MessageDifferencer::Equals(*known, news)) return false;
@@ -171,6 +172,21 @@ void Attempts::note_answer(const v1::Migration& attempt, const std::string& obje
       one.set_outcome(objection.empty() ? v1::OUTCOME_COMPLETED : v1::OUTCOME_UNKNOWN);
       one.set_reason(objection);
       one.clear_waiting_for();
+    }
+  });
+  is_saved_ = false;
+  bell_.ring();
+}
+
+bool Attempts::may_lack_agent(const v1::Migration& attempt) {
+  return attempt.phase() != v1::PHASE_ENDED && attempt.mover() == v1::MOVER_QEMU &&
+         attempt.peer() != kUnknownPeer && !attempt.destination_has_agent();
+}
+
+void Attempts::note_agent_at_destination(const v1::Migration& attempt) {
+  all_.with([&](Migrations& all) {
+    for (v1::Migration& one : all) {
+      if (one.id() == attempt.id() && one.vm() == attempt.vm()) one.set_destination_has_agent(true);
     }
   });
   is_saved_ = false;

@@ -39,6 +39,9 @@ class Attempts {
   // objection its outcome is unknown.
   static bool awaits_destination(const v1::Migration& attempt);
   void note_answer(const v1::Migration& attempt, const std::string& objection);
+  // Whether QEMU is moving a domain to a known address, at which no agent is known yet.
+  static bool may_lack_agent(const v1::Migration& attempt);
+  void note_agent_at_destination(const v1::Migration& attempt);
   // Nobody will tell the end of one that began before then, if its domain is not among these.
   void close_all_but(std::span<const v1::Vm> domains, int64_t listed_unix_ms);
 

@@ -210,6 +210,13 @@ Result<std::vector<v1::Vm>> Domains::list() {
   return domains;
 }
 
+std::vector<v1::Vm> Domains::list_or_recall() {
+  if (Result<std::vector<v1::Vm>> listed = list()) return *std::move(listed);
+  std::vector<v1::Vm> domains;
+  for (const auto& [name, domain] : known_.load()) domains.push_back(domain.vm);
+  return domains;
+}
+
 uint64_t Domains::last_size_of(const std::string& vm) const {
   uint64_t bytes = 0;
   const Domain domain = describe(vm, known_.load());

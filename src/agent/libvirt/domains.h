@@ -31,6 +31,9 @@ class Domains {
   // A domain whose name is no name for a VM goes by its UUID. One whose QEMU cannot be seen has no
   // regions. A host without the folder has no domains.
   Result<std::vector<v1::Vm>> list();
+  // The same, or the domains that were last listed if the folder cannot be read. A look that has
+  // failed does not show that any of them has gone.
+  std::vector<v1::Vm> list_or_recall();
 
   // The memory of such a domain as list() last saw it, or as it started. Zero if there is none.
   uint64_t last_size_of(const std::string& vm) const;

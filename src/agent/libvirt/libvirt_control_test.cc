@@ -43,6 +43,20 @@ TEST(Domains, TellsTheirMemoryFromTheCommandLine) {
   EXPECT_FALSE(domains.check_all_among(std::span(all).first(2)));
 }
 
+TEST(Domains, AreRecalledWhileTheirFolderCannotBeRead) {
+  ScratchDir dir;
+  std::filesystem::create_directory(dir / "run");
+  dir.write("run/db.xml", "");
+  Domains domains(dir / "run", dir / "proc");
+  ASSERT_EQ(domains.list_or_recall().size(), 1);
+  std::filesystem::rename(dir / "run", dir / "aside");
+  dir.write("run", "");
+  EXPECT_FALSE(domains.list());
+  EXPECT_EQ(domains.list_or_recall().size(), 1);
+  std::filesystem::remove(dir / "run");
+  EXPECT_TRUE(domains.list_or_recall().empty());
+}
+
 TEST(Domains, AQemuThatProcDoesNotShowHasNotExited) {
   ScratchDir dir;
   const Domains domains(dir / "run", dir / "proc");
