@@ -8,7 +8,6 @@ import lzma
 import os
 import re
 import shutil
-import struct
 from pathlib import Path
 
 import pytest
@@ -16,10 +15,9 @@ from fake_vmm import RESUME, FakeVmm, memfd
 from rig import RigError, wait_until
 from stored.record import ATTRIBUTE, MEMORY, listing, recorded
 from support import assert_runs_on
+from support.marks import staleness
 from support.released import assert_holds
 from support.staging import SMALL
-
-TIME_OF_ENTRY = 12
 
 
 def boot(rig, host):
@@ -37,15 +35,6 @@ def put_mark(rig, monkeypatch, storage, mark):
     image.touch()
     os.setxattr(image, ATTRIBUTE, mark)
     return lambda: os.getxattr(image, ATTRIBUTE)
-
-
-def staleness(mark):
-    """Of each entry, by its number, digest and VM. A boot renews the time in a time of entry."""
-    return {
-        (number, TIME_OF_ENTRY if digest % 16 == TIME_OF_ENTRY else digest, vm): bool(is_stale)
-        for number, digest, vm, is_stale in struct.iter_unpack("<QQII", mark[8:])
-        if vm
-    }
 
 
 def link_departure(host, text):

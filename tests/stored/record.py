@@ -16,17 +16,28 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from ceph import POOL, Ceph
 from fake_vmm import LOAD, FakeVmm
 from fleet.control_plane import ControlPlane
 from fleet.machine import Machine
-from libvirt import Cloud, LoadedDomain, Move
-from rig import Rig, wait_until
+from libvirt import EMULATOR, Cloud, LoadedDomain, Move
+from qemu.versions import QEMU
+from rig import Rig, procfs, wait_until
+from support.counting import Counting
 from support.libvirt.adopt import OwnHost
 from support.staging import SMALL
 
 CELL = "east"
 ATTRIBUTE = "user.pageferry.fence"
 MEMORY = bytes(range(256)) * 4096
+MEMORY_AT = 0x300000
+LIBVIRTS_FILES = "/var/lib/libvirt/qemu"
+PRIVATE_DOMAIN = f"""<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+<name>db1</name><memory unit='MiB'>16</memory><features><acpi/></features>
+<os><type machine='pc-q35-7.2'>hvm</type><loader type='rom'>{LIBVIRTS_FILES}/firmware</loader></os>
+<devices><emulator>{EMULATOR}</emulator></devices><qemu:commandline><qemu:arg value='-device'/>
+<qemu:arg value='loader,file={LIBVIRTS_FILES}/data,addr={MEMORY_AT},force-raw=on'/>
+</qemu:commandline></domain>"""
 
 
 def recorded(pattern):
@@ -118,6 +129,32 @@ def marks(rig, folder, storage):
     keep_departure(a, folder / storage)
 
 
+def header_keys(ceph, image):
+    """The values that pageferry has put into the omap of an image's header."""
+    rados, header, file = ("rados", "-p", POOL), ceph.header_of(image), ceph.folder / "value"
+    values = {}
+    for key in ceph.run(*rados, "listomapkeys", header).split():
+        if key.startswith("pageferry."):
+            ceph.run(*rados, "getomapval", header, key, file)
+            values[key] = file.read_bytes()
+    return values
+
+
+def mark_on_rbd(rig, folder):
+    """That of a VM that has moved from a to b, where its QEMU holds the lock."""
+    (ceph := Ceph(rig)).create_image("disk")
+    for _ in range(100):  # So that no early client of another cluster has the holder's number.
+        ceph.run("rados", "lspools")
+    a, b = rig.host("a"), rig.host("b")
+    Counting(rig, a, QEMU, *ceph.drive("disk")).await_counting()
+    Counting(rig, b, QEMU, *ceph.drive("disk"), incoming=True)
+    move = a.migrate("db1", b).id
+    assert a.wait(move).outcome == b.wait(move).outcome == "completed"
+    wait_until(lambda: len(ceph.watchers("disk")) == 1, "the source to close the image")
+    kept = dict(omap=header_keys(ceph, "disk"), holder=ceph.watchers("disk")[0])
+    (folder / "rbd.json").write_text(as_json(kept) + "\n")
+
+
 def departure(rig, folder):
     """That of a VM without a fence."""
     move_away(rig, a := rig.host("a"), rig.host("b"))
@@ -140,6 +177,25 @@ def attempts(rig, folder):
     agent.start()
     shutil.copy(agent.config["state_dir"] / "libvirt.attempts", folder)
     (folder / "attempts.json").write_text(listing(agent))
+
+
+def put_guests_files(host, data):
+    """A saved domain names them by these paths. Its guest only halts."""
+    (host.folder / "lib/qemu/firmware").write_bytes(bytes.fromhex("f4ebfd90") * 0x4000)
+    (host.folder / "lib/qemu/data").write_bytes(data)
+
+
+def saved_domain(rig, folder):
+    """One with private memory, which the emulator has shared."""
+    (host,) = (cloud := Cloud(rig)).hosts("alpha")
+    host.share_small_pages()
+    put_guests_files(host, MEMORY)
+    (xml := cloud.storage / "db1.xml").write_text(PRIVATE_DOMAIN)
+    host.virsh("create", xml)
+    assert procfs.descriptors(host.qemu("db1"), "qemu_back_mem")
+    host.virsh("save", "db1", f"{LIBVIRTS_FILES}/db1.saved")
+    saved = (host.folder / "lib/qemu/db1.saved").read_bytes()
+    (folder / "shared-domain.saved.xz").write_bytes(lzma.compress(saved))
 
 
 def adoptable_files(host):
@@ -168,8 +224,10 @@ FORMATS = {
     "ledgers": ledgers,
     "image": lambda rig, folder: marks(rig, folder, "image"),
     "directory": lambda rig, folder: marks(rig, folder, "directory"),
+    "rbd": mark_on_rbd,
     "departure": departure,
     "attempts": attempts,
+    "saved": saved_domain,
     "adoption": adoption,
 }
 
