@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <sys/epoll.h>
 #include <unistd.h>
 
 #include <array>
@@ -64,35 +65,46 @@ std::string first_address_of(const std::string& address) {
 }
 
 Result<MigrationPort> MigrationPort::listen(const std::string& address) {
-  Addresses found = PF_TRY(look_up(address, AI_PASSIVE));
-  // QEMU would listen on all of them.
-  if (found->ai_next != nullptr) return fail("{} stands for more than one address", address);
-
-  Fd listener(::socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  const int yes = 1, no = 0;
-  ::setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
-  ::setsockopt(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
-  if (::bind(listener.get(), found->ai_addr, found->ai_addrlen) != 0 ||
-      ::listen(listener.get(), SOMAXCONN) != 0) {
-    return fail_errno("listening at {}", address);
+  const Addresses found = PF_TRY(look_up(address, AI_PASSIVE));
+  MigrationPort port;
+  port.calls_ = Fd(::epoll_create1(EPOLL_CLOEXEC));
+  Error error;
+  for (const addrinfo* one = found.get(); one != nullptr; one = one->ai_next) {
+    Fd listener(::socket(one->ai_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    const int yes = 1, no = 0;
+    ::setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+    ::setsockopt(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, &no, sizeof no);
+    epoll_event call{.events = EPOLLIN, .data = {.fd = listener.get()}};
+    if (::bind(listener.get(), one->ai_addr, one->ai_addrlen) == 0 &&
+        ::listen(listener.get(), SOMAXCONN) == 0 &&
+        ::epoll_ctl(port.calls_.get(), EPOLL_CTL_ADD, listener.get(), &call) == 0) {
+      port.listeners_.push_back(std::move(listener));
+    } else {
+      error = fail_errno("listening at {}", address).error();
+    }
   }
-  return MigrationPort(std::move(listener));
+  if (port.listeners_.empty()) return std::unexpected(error);
+  return port;
+}
+
+int MigrationPort::called_listener() const {
+  epoll_event call{};
+  return ::epoll_wait(calls_.get(), &call, 1, 0) == 1 ? call.data.fd : -1;
 }
 
 Fd MigrationPort::advance() {
-  if (connected_) return std::move(socket_);
-  if (Fd connection(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)); connection) {
-    socket_ = std::move(connection);
-    connected_ = true;
-  }
+  if (connection_) return std::move(connection_);
+  connection_ = Fd(::accept4(called_listener(), nullptr, nullptr, SOCK_CLOEXEC));
+  if (connection_) listeners_.clear();
   return {};
 }
 
 Result<> MigrationPort::replace_listener(uint16_t port) {
+  const int listener = called_listener();
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     int other = std::stoi(entry.path().filename());
-    if (other == socket_.get() || !listens_on_loopback(other, port)) continue;
-    if (::dup3(socket_.get(), other, O_CLOEXEC) < 0) return fail_errno("giving QEMU the listener");
+    if (other == listener || !listens_on_loopback(other, port)) continue;
+    if (::dup3(listener, other, O_CLOEXEC) < 0) return fail_errno("giving QEMU the listener");
     return {};
   }
   return fail("QEMU does not listen for the migration");

@@ -41,10 +41,16 @@ TEST(LineSocket, KeepsWhatTheOtherEndIsSlowToReadAndEachDescriptorWithItsLine) {
 }
 
 TEST(MigrationPort, GivesUpTheConnectionUnreadOnceTheSourceHasSent) {
-  MigrationPort port = MigrationPort::listen("127.0.0.1:0").value();
-  sockaddr_in address{};
+  // This keeps a free port from all but a listener.
+  const Fd reserved(::socket(AF_INET, SOCK_STREAM, 0));
+  const int yes = 1;
+  ::setsockopt(reserved.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t size = sizeof address;
-  ASSERT_EQ(::getsockname(port.poll_request().fd, reinterpret_cast<sockaddr*>(&address), &size), 0);
+  ASSERT_EQ(::bind(reserved.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(::getsockname(reserved.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+  MigrationPort port =
+      MigrationPort::listen(fmt::format("127.0.0.1:{}", ntohs(address.sin_port))).value();
   Fd source(::socket(AF_INET, SOCK_STREAM, 0));
   ASSERT_EQ(::connect(source.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
   EXPECT_EQ(peer_address(source), "127.0.0.1");
