@@ -12,6 +12,18 @@ Result<> Sockets::check(const Config& config) {
   return Listener::check(PF_TRY(Endpoint::resolve(config.link.listen, config.link.urgent_port)));
 }
 
+Result<> Sockets::check_ports(const Config::Link& next, const Config::Link& present) {
+  auto is_any = [](const Endpoint& one) { return one.host() == "0.0.0.0" || one.host() == "::"; };
+  const Endpoint wanted = PF_TRY(Endpoint::resolve(next.listen, 0));
+  const Endpoint held = PF_TRY(Endpoint::resolve(present.listen, 0));
+  const bool overlaps = wanted.host() == held.host() || is_any(wanted) || is_any(held);
+  for (const uint16_t port : {next.urgent_port, next.bulk_port}) {
+    const bool is_own = overlaps && (port == present.urgent_port || port == present.bulk_port);
+    if (!is_own) PF_TRY(Listener::open(wanted.with_port(port), {}));
+  }
+  return {};
+}
+
 Result<Sockets> Sockets::open(const Config& config) {
   const Config::Local& local = config.local;
   const Config::Link& link = config.link;

@@ -15,6 +15,9 @@ struct Sockets {
   static Result<Sockets> open(const Config& config);
   // Fails if open() would, once the agent that runs has stopped. It does not try the ports.
   static Result<> check(const Config& config);
+  // Fails if another program has a port of `next`. Only the agent that runs can tell that, and
+  // `present` is what it has started with.
+  static Result<> check_ports(const Config::Link& next, const Config::Link& present);
 
   UnixListener vmms;
   UnixListener api;

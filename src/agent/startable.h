@@ -13,4 +13,8 @@ Result<> keep_to(const std::vector<unsigned>& cpus);
 // certificates and for what an agent that runs has taken. It changes nothing.
 Result<> check_startable(const Config& config);
 
+// The rest, for the agent that has started with `present`: fails if another process has the ports
+// or the state directory of `next`.
+Result<> check_restartable(const Config& next, const Config& present);
+
 }  // namespace pageferry
