@@ -113,6 +113,7 @@ def test_the_destination_looks_for_a_domain_that_goes_by_its_uuid(rig, outcome):
         lose_the_domain(alpha, beta, move, name)
     else:
         alpha.virsh("migrate-postcopy", name)
+        wait_until(lambda: not alpha.qemu(name), "the source's QEMU to end", every=0.1)
     assert alpha.agent.wait(move.id).outcome == outcome
 
 
@@ -121,7 +122,8 @@ def test_qemus_postcopy_to_a_host_without_an_agent_completes(rig):
     alpha.virsh("migrate-postcopy", "db1")
     ended = alpha.agent.wait(move.id)
     assert ended.outcome == "completed" and ended.used_qemus_postcopy
-    wait_until(lambda: beta.state("db1").startswith("running"), "the domain to run")
+    wait_until(lambda: not alpha.qemu("db1"), "the source's QEMU to end", every=0.1)
+    assert beta.state("db1").startswith("running")
 
 
 @known_issue("a source that knows of no agent at the destination takes libvirt's word")

@@ -106,9 +106,7 @@ def test_an_upgrade_renews_move_domain_or_keeps_it_and_asks_nothing(host, edit):
 
 
 @pytest.mark.parametrize("edit", ["", "# Edited\n"], ids=["unedited", "edited"])
-def test_a_rollback_brings_the_older_move_domain_back_or_keeps_a_sites_own(
-    host, edit
-):  # noqa: F811
+def test_a_rollback_renews_move_domain_unless_it_is_edited(host, edit):  # noqa: F811
     script, sample = "/etc/pageferry/move-domain", "usr/share/pageferry/move-domain"
     commit = (ROOT / "lab/RELEASE").read_text().split()[0]
     older, newer = {sample: b"# Older\n"}, {sample: b"# Newer\n"}

@@ -10,4 +10,4 @@ Found by an independent test. After an upgrade and a rollback to b1b81e6d, `page
 
 **Cost.** During a rollback, an order fails until the older package is configured.
 
-**Test.** `test_a_rollback_brings_the_older_move_domain_back_or_keeps_a_sites_own`.
+**Test.** `test_a_rollback_renews_move_domain_unless_it_is_edited`.
