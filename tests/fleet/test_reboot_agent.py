@@ -86,7 +86,11 @@ def test_its_start_does_not_give_back_a_grant_that_somebody_else_holds(rig):
     assert plane.hosts()["a"]["state"] == "STATE_REBOOTING"
 
     agent.kill()
+    told = os.readlink(notice := f"{a.host.vmm_socket}.reboot")
     a.reboot()
+    # A reboot agent may start before the agent has taken the last boot's notice down.
+    wait_until(lambda: not os.path.islink(notice), "the notice to go", every=0.1)
+    os.symlink(told, notice)
     start_reboot_agent(rig, a, 2)
     wait_until(lambda: plane.hosts()["a"]["state"] == "STATE_READY", "a's return", every=0.1)
 

@@ -42,6 +42,18 @@ std::string refusal_in(const httplib::Response& answer) {
                               : fmt::format("it answered {}", answer.status);
 }
 
+std::string boot_id_of(const Config& config) {
+  std::string id;
+  std::ifstream(config.fleet.boot_id_file) >> id;
+  return id;
+}
+
+// A host in a container keeps the kernel's boot id, and so a notice, until its agent has started.
+Result<bool> has_grant_of_this_boot(const Config& config) {
+  const std::optional grant = PF_TRY(reboot_notice::read(config.local.vmm_socket).known());
+  return grant && grant->starts_with(boot_id_of(config));
+}
+
 // Fails with kRefused if the planner has decided against the request.
 Result<> ask_one(const Request& request, const Credentials& own, const Config& config,
                  const std::string& address) {
@@ -59,10 +71,8 @@ Result<> ask_one(const Request& request, const Credentials& own, const Config& c
   client.set_read_timeout(kTimeToAnswer);
 
   // The certificate may have been copied to another machine, whose agent the planner hears.
-  std::string boot_id;
-  std::ifstream(config.fleet.boot_id_file) >> boot_id;
   const httplib::Headers headers = {{"fleet-lock-protocol", "true"},
-                                    {"pageferry-boot-id", boot_id}};
+                                    {"pageferry-boot-id", boot_id_of(config)}};
   httplib::Result answer = client.Post(request.path, headers, "{}", "application/json");
   if (!answer) return fail("no answer ({})", httplib::to_string(answer.error()));
   if (answer->status == 200) return {};
@@ -74,8 +84,7 @@ Result<> ask(const Request& request) {
   const Config config = PF_TRY(load_config(request.config));
   if (config.fleet.planners.empty() || !config.tls)
     return fail(kInvalid, "{} sets no fleet.planners", request.config.native());
-  if (request.spares_present_grant &&
-      PF_TRY(reboot_notice::read(config.local.vmm_socket).known())) {
+  if (request.spares_present_grant && PF_TRY(has_grant_of_this_boot(config))) {
     fmt::print(stderr, "this host has yet to use its grant, so that is not given back\n");
     return {};
   }
