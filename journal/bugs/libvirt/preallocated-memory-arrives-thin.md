@@ -1,6 +1,6 @@
 # Preallocated memory on small pages arrived thin
 
-**Fixed.** Memory that is not preallocated is still only counted, and what the agent writes of it is charged to the agent's cgroup.
+**Fixed.** Memory that is not preallocated is [still only counted](../transfer/thin-memory-is-not-reserved.md), and what the agent writes of it is charged to the agent's cgroup.
 
 Found by an independent tester. A domain with `<allocation mode='immediate'/>` had 256 MiB allocated at the source, and 16 after the move. After QEMU's own migration it has all 256. The guest can later meet the OOM killer on memory that it was promised.
 
