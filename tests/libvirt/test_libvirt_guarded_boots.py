@@ -1,13 +1,17 @@
 """A host does not start a domain that has left it and may run elsewhere, however the domain went,
 whatever it is called now, and whatever cannot be read."""
 
+import contextlib
 import os
+import re
 import shutil
+import subprocess
 
 import pytest
 import support.libvirt.libvirt_11
-from libvirt import Cloud, VirshError
+from libvirt import Cloud, Move, VirshError
 from rig import wait_until
+from support.known import known_issue, the_known_issue
 from support.libvirt.bare_domain import (
     PRIVATE,
     BareDomain,
@@ -112,6 +116,23 @@ def test_a_departure_by_qemus_own_migration_counts(rig, flag):
     domain.start(alpha)
 
 
+@known_issue("no agent hears where such a migration takes the domain")
+@pytest.mark.parametrize("how", ["tunnelled", "while the agent is down"])
+def test_so_does_one_that_is(rig, how):
+    domain, alpha, beta = unfenced(Cloud(rig), backing=PRIVATE)
+    alpha.allow_cleartext_fallback(), beta.allow_cleartext_fallback()
+    if how == "tunnelled":
+        Move(domain, alpha, beta, "--p2p", "--tunnelled").succeed()
+    else:
+        alpha.agent.kill()
+        Move(domain, alpha, beta).succeed()
+        alpha.agent.start()
+    with contextlib.suppress(VirshError):
+        domain.start(alpha)
+    with the_known_issue():
+        assert not alpha.qemu("db1")
+
+
 @pytest.mark.parametrize("why", ["a fence", "no disk", "no agent there"])
 def test_a_failover_after_qemus_own_migration_needs_no_word_with(rig, why):
     alpha, beta = (cloud := Cloud(rig)).hosts("alpha", "beta")
@@ -161,3 +182,22 @@ def test_a_saved_domain_is_stale_only_after_a_boot_on_its_base(rig, base):
     else:
         alpha.virsh("start", "db1")
         assert alpha.virsh("domstate", "db1") == "running"
+
+
+def test_a_saved_domain_is_restored_on_a_new_overlay_above_its_images(rig):
+    """As a revert to an external snapshot with memory does."""
+    (alpha,) = (cloud := Cloud(rig)).hosts("alpha")
+    cloud.storage.chmod(0o777)
+    base, first, second = (cloud.storage / name for name in ("base", "first", "second"))
+    domain = BareDomain(cloud, file_disk(create_image(base, "qcow2"), "qcow2")).start(alpha)
+    top = f"vda,snapshot=external,file={first}"
+    alpha.virsh("snapshot-create-as", "db1", "--disk-only", "--no-metadata", "--diskspec", top)
+    alpha.virsh("save", "db1", saved := cloud.storage / "saved")
+    overlay = ["qemu-img", "create", "-qf", "qcow2", "-F", "qcow2", "-b", first, second]
+    subprocess.run(overlay, check=True)
+    first.chmod(0o666), second.chmod(0o666)
+    definition = alpha.virsh("save-image-dumpxml", saved).replace(str(first), str(second))
+    definition = re.sub("<backingStore type.*</backingStore>", "", definition, flags=re.DOTALL)
+    (xml := cloud.storage / "reverted.xml").write_text(definition)
+    alpha.virsh("restore", saved, "--xml", xml)
+    assert alpha.virsh("domstate", domain.name) == "running"

@@ -1,6 +1,6 @@
 # A departure by QEMU's own migration left no record
 
-**Fixed.** Cost: the first start on a host that the domain has left waits up to 3 s if the destination's agent is silent or there is none. An unfenced domain then needs an operator's word, as after a move by pageferry, unless no agent answered as it left.
+**Partly fixed.** Cost: the first start on a host that the domain has left waits up to 3 s if the destination's agent is silent or there is none. An unfenced domain then needs an operator's word, as after a move by pageferry, unless no agent answered as it left.
 
 Known from a review, and listed as a limit of the design, which it is not. A domain with private memory, or one that was moved with `--compressed`, started on its former host while it ran on the next, with all agents up.
 
@@ -15,6 +15,6 @@ Known from a review, and listed as a limit of the design, which it is not. A dom
 | Only a lead if no agent answers | A plain host would never deny the domain, and would refuse its start here for ever |
 | A return counts only for a QEMU that is younger than the record | The source's own facts say "running" all through precopy |
 
-**What is left.** A tunnelled move names no destination, and a move while the source's agent is down from start to end is not heard.
+**What is left.** A tunnelled move names no destination, and a move while the source's agent is down from start to end is not heard. The fix's tester showed both. Not tried yet: to have the adapter leave a note for the next agent, and to read a tunnel's destination from libvirt's status file.
 
 **Tests.** `test_a_departure_by_qemus_own_migration_counts` and the one after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).

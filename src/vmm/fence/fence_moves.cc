@@ -95,7 +95,8 @@ Result<> Fence::check_below_as_saved(uint64_t digest) {
   auto knew_fewer = [&](const Place& top) {
     const bool came_first = top.probed && !top.probed->find_below(vm_, digest);
     const std::optional<uint32_t> known = top.last_seen.find_below(vm_, digest);
-    return known && known < found && !came_first;
+    // After a revert to a snapshot, the image that has the count is itself among the bases.
+    return top.file->kind() == Kind::kImage && known && known < found && !came_first;
   };
   if (std::ranges::none_of(places_, knew_fewer)) return {};
   auto may_have_been_booted = [&](const Place& one) {

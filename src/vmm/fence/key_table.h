@@ -13,24 +13,27 @@ namespace pageferry::fence {
 class KeyTable {
  public:
   static constexpr char kAttribute[] = "user.pageferry.keys";  // Of a file.
-  static constexpr size_t kMostBytes = 256;
+  static constexpr size_t kMostBytes = 384;
 
   // Bytes that are no table give an empty one.
   explicit KeyTable(std::string_view bytes);
   // These are its bytes on storage, which every release has to read.
   std::string bytes() const;
 
-  // Returns the key of the domain with that hash of its UUID, and enters it if it is new.
-  uint32_t enter(uint64_t domain, uint32_t key_of_name);
+  struct Keys {
+    uint32_t key = 0;
+    // Another domain had the name first, and has kept its key.
+    bool name_is_taken = false;
+  };
+  // Enters the domain with that hash of its UUID under its present name.
+  Keys enter(uint64_t domain, uint32_t key_of_name);
 
  private:
   struct Row {
-    uint32_t id = 0;  // The lower half of a UUID's hash, or the key of a name.
+    uint32_t domain = 0;  // The lower half of the hash.
     uint32_t key = 0;
+    uint32_t key_of_name = 0;  // The latest.
   };
-
-  const Row* find(uint32_t id) const;
-  void add_if_missing(Row row);
 
   std::vector<Row> rows_;  // The oldest first.
 };

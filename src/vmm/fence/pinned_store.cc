@@ -24,10 +24,10 @@ Result<Pin> pin_in_image(MarkStore::Kind kind, const Pin& own, uint64_t domain) 
     return fail_on_storage("reading the mark of", own.path);
   bytes.resize(std::max<ssize_t>(got, 0));
   KeyTable table(bytes);
-  const uint32_t key = table.enter(domain, own.key);
+  const KeyTable::Keys keys = table.enter(domain, own.key);
   if (const std::string now = table.bytes(); now != bytes && kind == MarkStore::Kind::kImage)
     ::setxattr(path, KeyTable::kAttribute, now.data(), now.size(), 0);
-  return Pin{own.path, key};
+  return Pin{own.path, keys.key, keys.name_is_taken};
 }
 
 // The pin is a link to the domain's first file. To make it changes the directory, which a dead host
@@ -68,8 +68,9 @@ Result<> PinnedStore::settle() {
   if (is_settled_ || is_open()) return {};
   const Result<Pin> pin = find_(own_);
   if (!pin) return pin.error().kind == kFailed ? std::unexpected(pin.error()) : Result<>();
-  if (*pin != own_) {
+  if (pin->key != own_.key || pin->path != own_.path) {
     by_own_pin_->end_reservation();
+    if (!pin->name_is_taken) by_name_ = by_own_pin_.get();
     by_former_pin_ = open_(*pin);
     key_ = pin->key;
     store_ = by_former_pin_.get();
@@ -80,6 +81,7 @@ Result<> PinnedStore::settle() {
 
 Result<> PinnedStore::probe() {
   PF_TRY(settle());
+  if (by_name_ != nullptr) std::ignore = by_name_->probe();
   return store().probe();
 }
 
@@ -87,16 +89,53 @@ Result<MarkStore::Look> PinnedStore::look(uint32_t /*vm*/) {
   PF_TRY(settle());
   Look seen = PF_TRY(store().look(key_));
   seen.mark = seen.mark.with_keys_swapped(own_.key, key_);
+  if (by_name_ != nullptr && seen.holder == Holder::kNobody)
+    seen.holder = PF_TRY(by_name_->look(own_.key)).holder;
   return seen;
 }
 
 Result<> PinnedStore::lock(uint32_t /*vm*/, bool beside_a_reader) {
   PF_TRY(settle());
+  if (by_name_ != nullptr) PF_TRY(by_name_->lock(own_.key, beside_a_reader));
   return store().lock(key_, beside_a_reader);
 }
 
+void PinnedStore::doubt() {
+  store().doubt();
+  if (by_name_ != nullptr) by_name_->doubt();
+}
+
+void PinnedStore::unlock() {
+  store().unlock();
+  if (by_name_ != nullptr) by_name_->unlock();
+}
+
 void PinnedStore::reserve(uint32_t /*vm*/) {
-  if (settle()) store().reserve(key_);
+  if (!settle()) return;
+  store().reserve(key_);
+  if (by_name_ != nullptr) by_name_->reserve(own_.key);
+}
+
+void PinnedStore::end_reservation() {
+  store().end_reservation();
+  if (by_name_ != nullptr) by_name_->end_reservation();
+}
+
+bool PinnedStore::is_reserved(uint32_t /*vm*/) {
+  return store().is_reserved(key_) || (by_name_ != nullptr && by_name_->is_reserved(own_.key));
+}
+
+bool PinnedStore::is_reserved_as_base() {
+  return store().is_reserved_as_base() || (by_name_ != nullptr && by_name_->is_reserved_as_base());
+}
+
+bool PinnedStore::has_lapsed_writer() const {
+  return store().has_lapsed_writer() || (by_name_ != nullptr && by_name_->has_lapsed_writer());
+}
+
+Result<> PinnedStore::flush() {
+  if (by_name_ != nullptr && by_name_->has_lapsed_writer()) PF_TRY(by_name_->flush());
+  return store().flush();
 }
 
 Result<Mark> PinnedStore::read() {

@@ -12,8 +12,7 @@ namespace pageferry::fence {
 struct Pin {
   std::string path;
   uint32_t key = 0;
-
-  bool operator==(const Pin&) const = default;
+  bool name_is_taken = false;  // As KeyTable::Keys has it.
 };
 
 // Each returns the pin that the domain with that hash of its UUID has at the place, and makes `own`
@@ -23,6 +22,8 @@ Result<Pin> pin_in_directory(const Pin& own, uint64_t domain);
 
 // The store of a domain, under the key that it first had at that place: see KeyTable. Its user goes
 // on using the key of the present name, and sees marks in which the two keys have changed places.
+// A renamed domain also takes the lock and the reservation of its present name, which are all that
+// a VMM without a pin heeds.
 class PinnedStore final : public MarkStore {
  public:
   using Find = std::function<Result<Pin>(const Pin& own)>;
@@ -37,22 +38,22 @@ class PinnedStore final : public MarkStore {
   Result<> probe() override;
   Result<Look> look(uint32_t vm) override;
   Result<> lock(uint32_t vm, bool beside_a_reader) override;
+  void doubt() override;
+  void unlock() override;
   void reserve(uint32_t vm) override;
+  void end_reservation() override;
+  bool is_reserved(uint32_t vm) override;
+  bool is_reserved_as_base() override;
+  bool has_lapsed_writer() const override;
+  Result<> flush() override;
   Result<Mark> read() override;
   Result<> write(const Mark& mark) override;
 
   bool is_file() const override { return store().is_file(); }
   uint64_t identity() const override { return store().identity(); }
-  void doubt() override { store().doubt(); }
-  void unlock() override { store().unlock(); }
   bool is_open() const override { return store().is_open(); }
-  void end_reservation() override { store().end_reservation(); }
   Result<> begin_turn() override { return store().begin_turn(); }
   void end_turn() override { store().end_turn(); }
-  bool has_lapsed_writer() const override { return store().has_lapsed_writer(); }
-  Result<> flush() override { return store().flush(); }
-  bool is_reserved(uint32_t /*vm*/) override { return store().is_reserved(key_); }
-  bool is_reserved_as_base() override { return store().is_reserved_as_base(); }
   Result<> check_is_sound() const override { return store().check_is_sound(); }
   int64_t file_system() const override { return store().file_system(); }
   bool is_unchanged_since(uint64_t unix_ms) const override {
@@ -81,6 +82,7 @@ class PinnedStore final : public MarkStore {
   std::unique_ptr<MarkStore> by_former_pin_;
   std::atomic<MarkStore*> store_;
   std::atomic<uint32_t> key_;
+  MarkStore* by_name_ = nullptr;  // The first, if that is only locked beside the second.
   bool is_settled_ = false;
 };
 

@@ -65,20 +65,33 @@ TEST_P(RenamedDomainTest, ADomainThatKeepsItsNameKeepsTheKeyOfEarlierReleases) {
   EXPECT_FALSE(vmm("db1", kDomain, /*pins=*/false)->start());
 }
 
+TEST_P(RenamedDomainTest, ItAndAVmmWithoutPinsStillHeedEachOther) {
+  start_first()->handle_stop();
+  const std::unique_ptr<Fence> renamed = vmm("db2", kDomain);
+  const std::unique_ptr<Fence> older = vmm("db2", kDomain, /*pins=*/false);
+  ASSERT_TRUE(renamed->start());
+  EXPECT_FALSE(older->start());
+  renamed->handle_stop();
+  ASSERT_TRUE(older->start());
+  EXPECT_FALSE(vmm("db2", kDomain)->start());
+}
+
 INSTANTIATE_TEST_SUITE_P(InAnImageOrADirectory, RenamedDomainTest, testing::Bool());
 
-TEST(KeyTable, ADefinitionWithTheNewNameMeetsTheRenamedDomain) {
+TEST(KeyTable, OnlyTheFirstNameOfADomainThatHasAnotherNowIsTaken) {
   KeyTable table("");
-  EXPECT_EQ(table.enter(kDomain, 11), 11);
-  EXPECT_EQ(table.enter(kDomain, 13), 11);
-  EXPECT_EQ(KeyTable(table.bytes()).enter(kOtherDomain, 13), 11);
+  for (const uint32_t name : {11, 13, 15}) EXPECT_EQ(table.enter(kDomain, name).key, 11);
+  EXPECT_EQ(KeyTable(table.bytes()).enter(kOtherDomain, 13).key, 13);
+  EXPECT_NE(KeyTable(table.bytes()).enter(kOtherDomain, 11).key, 11);
+  table.enter(kDomain, 11);
+  EXPECT_EQ(table.enter(kOtherDomain, 11).key, 11);
 }
 
 TEST(KeyTable, ItForgetsTheOldestDomainsAndStaysWithinItsSize) {
   KeyTable table("");
-  for (uint64_t domain = 1001; domain < 1100; ++domain) EXPECT_EQ(table.enter(domain, 11), 11);
+  for (uint64_t domain = 1001; domain < 1100; ++domain) EXPECT_EQ(table.enter(domain, 11).key, 11);
   EXPECT_EQ(table.bytes().size(), KeyTable::kMostBytes);
-  EXPECT_EQ(KeyTable(table.bytes()).enter(1099, 13), 11);
+  EXPECT_EQ(KeyTable(table.bytes()).enter(1099, 13).key, 11);
 }
 
 }  // namespace

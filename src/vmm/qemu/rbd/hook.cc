@@ -55,7 +55,8 @@ Result<fence::Pin> pin_in_rbd(fence::MarkStore::Kind kind, const fence::Pin& own
   for (;;) {
     const fence::RbdStrings before = PF_TRY(image->get(keys_of_table()));
     fence::KeyTable table(before.mark);
-    const fence::Pin pin{own.path, table.enter(domain, own.key)};
+    const fence::KeyTable::Keys keys = table.enter(domain, own.key);
+    const fence::Pin pin{own.path, keys.key, keys.name_is_taken};
     if (table.bytes() == before.mark || kind != fence::MarkStore::Kind::kImage) return pin;
     const Result<bool> replaced =
         image->replace(keys_of_table(), before, {table.bytes(), before.clients});
@@ -85,7 +86,10 @@ bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain) {
   if (!image) return false;
   Result<fence::Pin> pin = fence::Pin{path, vm};
   if (domain != 0) pin = pin_in_rbd(fence::MarkStore::Kind::kBackingImage, *pin, domain);
-  return !pin || (*image)->get(fence::RbdRecord::keys_of(pin->key)) != fence::RbdStrings();
+  auto may_have = [&](uint32_t key) {
+    return (*image)->get(fence::RbdRecord::keys_of(key)) != fence::RbdStrings();
+  };
+  return !pin || may_have(pin->key) || (pin->key != vm && may_have(vm));
 }
 
 uint64_t identify_rbd_image(const std::string& path) {
