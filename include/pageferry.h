@@ -298,6 +298,9 @@ typedef struct pageferry_options {
 
 /* Attaches a VM to the host's agent. Returns NULL on failure; see pageferry_last_error().
  *
+ * If the memory is a named file, neither write nor truncate it before this has succeeded. It may
+ * still hold the only copy of a VM whose VMM died in a migration, and that VM would be lost.
+ *
  * If there is no agent, or none answers within 10 s, it still succeeds, and the library goes on
  * trying. pageferry_last_error() then says so, and is empty after any other success. Only a VM that
  * is incoming or names a source fails without an agent, or one without a manager of which
@@ -320,7 +323,8 @@ void pageferry_detach(pageferry_vm* vm);
 int pageferry_steer(pageferry_vm* vm, const pageferry_orders* orders);
 
 /* With PAGEFERRY_TELLS_OF_RUN: call this each time before the vCPUs or devices start or are reset,
- * from any thread. It does not wait for the agent. */
+ * from any thread. It does not wait for the agent. If the fence has refused the VM's last resume,
+ * this waits until the fence lets the VM run, which it never does for a stale copy. */
 void pageferry_will_run(pageferry_vm* vm);
 
 /* Parts of a callback that `pageferry explain` can tell from the rest of it. */

@@ -1,4 +1,5 @@
 #include <sys/mman.h>
+#include <sys/xattr.h>
 
 #include <latch>
 
@@ -6,6 +7,9 @@
 #include "base/limits.h"
 #include "base/resume_note.h"
 #include "os/descriptor.h"
+#include "os/poll_until.h"
+#include "os/scratch_dir.h"
+#include "vmm/fence/fence.h"
 #include "vmm/library/test_vmm.h"
 
 namespace pageferry {
@@ -138,6 +142,68 @@ TEST_F(SourceTest, AVmThatStayedCanMoveLater) {
   EXPECT_EQ(pause(), "");
   session().end(PAGEFERRY_MOVED);
   EXPECT_EQ(calls(7), (Calls{"pause", "save", "resume", "stayed", "pause", "save", "moved"}));
+}
+
+// The fence has refused to resume a paused VM, since another VMM has run it for a moment.
+class StillPausedTest : public SourceTest {
+ protected:
+  void SetUp() override {
+    static std::array<const char*, 2> disks;
+    disks = {disk_.c_str(), nullptr};
+    pageferry_options chosen = options();
+    chosen.disks = [](void*) -> const char* const* { return disks.data(); };
+    {
+      std::jthread admitting([&] { restart_agent(); });
+      vm_ = pageferry_attach(&chosen);
+    }
+    ASSERT_NE(vm_, nullptr) << pageferry_last_error();
+    must(agent_->begin(ledger_).get());
+    pause();
+    must(other_vmm()->start());
+    ASSERT_THAT(agent_->resume().get(), FailsWith("is stale"));
+    session().end(PAGEFERRY_STAYED);
+    calls(3);
+  }
+
+  std::unique_ptr<fence::Fence> other_vmm() {
+    auto other = std::make_unique<fence::Fence>("vm", 0, fence::Fence::ImageLocks::kOurs, "");
+    other->set_disks({disk_});
+    return other;
+  }
+  bool is_locked() { return !other_vmm()->check(); }
+  // This is how an operator lets a stale copy run.
+  void remove_mark() { ASSERT_EQ(::removexattr(disk_.c_str(), fence::MarkFile::kAttribute), 0); }
+
+  ScratchDir storage_;
+  const std::string disk_ = storage_.write("disk", "");
+};
+
+TEST_F(StillPausedTest, TheNextMovePausesAndSavesAgain) {
+  remove_mark();
+  pageferry_will_run(vm_);
+  pageferry_note_running(vm_, 1);
+  state_ = {"later"};
+  must(agent_->begin(new_ledger()).get());
+  EXPECT_EQ(pause(), "later");
+  EXPECT_EQ(calls(), (Calls{"pause", "save", "stayed", "pause", "save"}));
+}
+
+TEST_F(StillPausedTest, AStartByTheUserTakesTheFence) {
+  remove_mark();
+  ASSERT_FALSE(is_locked());
+  pageferry_will_run(vm_);
+  EXPECT_TRUE(is_locked());
+}
+
+TEST_F(StillPausedTest, TheFenceIsTakenForAVmThatIsOnlyNotedAsRunning) {
+  remove_mark();
+  pageferry_note_running(vm_, 1);
+  EXPECT_TRUE(poll_until(now() + 1min, 50ms, [this] { return is_locked(); }));
+}
+
+TEST_F(StillPausedTest, AStaleCopyThatItsUserHasStartedIsPausedAgain) {
+  pageferry_note_running(vm_, 1);
+  EXPECT_TRUE(poll_until(now() + 1min, 50ms, [this] { return calls().back() == "pause"; }));
 }
 
 TEST_F(SourceTest, OnlyAnAgentThatHasAskedIsToldWhenCallbacksRan) {

@@ -126,10 +126,9 @@ Result<> Steps::read_and_load(const Fd& state) {
 }
 
 Result<> Steps::resume(const std::function<void()>& before_callback) {
-  if (running_) {
-    saved_.reset();  // The fence may have refused the pause.
-    return {};
-  }
+  // However this ends, the VMM's user may start the VM from now on.
+  saved_.reset();
+  if (running_) return {};
   if (incoming_ && !(loaded_ && *loaded_)) {
     return fail(Error::Kind::kRefused, "the VMM has not loaded a VM, so it has none to resume");
   }
@@ -146,7 +145,6 @@ Result<> Steps::resume(const std::function<void()>& before_callback) {
 // The VM may be given up while this waits for the storage.
 Result<> Steps::pass_fence(const std::function<void()>& before_callback) {
   PF_TRY(fence_.take());
-  saved_.reset();  // Even a resume that fails may have let the VM move on.
   before_callback();
   ScopedLock lock(mutex_);
   return check_not_forbidden("resume");

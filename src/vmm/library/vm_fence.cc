@@ -2,12 +2,15 @@
 
 #include "base/limits.h"
 #include "os/memfd.h"
+#include "os/poll_until.h"
 #include "vmm/library/callback_thread.h"
 #include "vmm/library/shortage.h"
 
 namespace pageferry::vmm {
 
 using fence::Fence;
+
+constexpr Duration kBetweenTakes = 100ms;
 
 VmFence::VmFence(const pageferry_options& options) : options_(options) {
   if (options.why_no_fence != nullptr) return;
@@ -45,7 +48,7 @@ void VmFence::keep_renewing() {
 
 void VmFence::renew_until_end() {
   while (end_.wait_for(Fence::kRenewalInterval) == std::future_status::timeout) {
-    if (use([this] { return fence_->renew(); })) continue;
+    if (renew()) continue;
     on_overtaken_.with([](const std::function<void()>& call) {
       if (call) call();
     });
@@ -55,6 +58,19 @@ void VmFence::renew_until_end() {
     fence_->handle_stop();
     fence_->handle_ending();
   });
+}
+
+Result<> VmFence::renew() {
+  return use(
+      [this] { return take_for_users_start() ? fence_->renew() : fence_->check_not_stale(); });
+}
+
+Result<> VmFence::take_for_users_start() {
+  std::scoped_lock lock(mending_lapse_);
+  if (lapse_ != Lapse::kRunsUntaken) return {};
+  PF_TRY(fence_->start());
+  lapse_ = Lapse::kNone;
+  return {};
 }
 
 Result<> VmFence::begin() {
@@ -87,9 +103,13 @@ void VmFence::set_move(const pageferry_move& move) {
 }
 
 Result<> VmFence::before_pause() {
-  return use([this] {
+  return use([this]() -> Result<> {
     find_disks();
-    return fence_->begin_pause();
+    PF_TRY(take_for_users_start());
+    PF_TRY(fence_->begin_pause());
+    std::scoped_lock lock(mending_lapse_);
+    lapse_ = Lapse::kNone;
+    return {};
   });
 }
 
@@ -109,11 +129,23 @@ Result<> VmFence::before_load(std::span<const std::byte> state) {
 }
 
 Result<> VmFence::take() {
-  return use([this] { return fence_->take(); });
+  Result<> taken = use([this] { return fence_->take(); });
+  Lapse none = Lapse::kNone;
+  if (taken) lapse_ = none;
+  if (!taken) lapse_.compare_exchange_strong(none, Lapse::kLeftUntaken);
+  return taken;
 }
 
 void VmFence::will_run() {
-  if (fence_) retry_if_short([this] { fence_->handle_start(); });
+  if (!fence_) return;
+  poll_until(kNever, kBetweenTakes,
+             [this] { return lapse_ == Lapse::kNone || is_given_up_ || take(); });
+  retry_if_short([this] { fence_->handle_start(); });
+}
+
+void VmFence::note_running() {
+  Lapse left = Lapse::kLeftUntaken;
+  lapse_.compare_exchange_strong(left, Lapse::kRunsUntaken);
 }
 
 int VmFence::resume() {
@@ -125,13 +157,14 @@ int VmFence::resume() {
 }
 
 bool VmFence::pause_if_overtaken() {
-  if (use([this] { return fence_->renew(); }) || options_.callbacks.pause(options_.context) != 0)
-    return false;
+  if (renew() || options_.callbacks.pause(options_.context) != 0) return false;
   retry_if_short([this] { fence_->handle_stop(); });
+  lapse_ = Lapse::kLeftUntaken;
   return true;
 }
 
 void VmFence::give_up() {
+  is_given_up_ = true;
   if (fence_) fence_->give_up();
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -29,7 +31,11 @@ class VmFence {
   void after_move();
   Result<> before_load(std::span<const std::byte> state);
   Result<> take();
+  // The VMM's user may start a VM for which take() has failed, or that was paused as overtaken. The
+  // first method then waits until it can take the VM, and so never returns for a stale copy. The
+  // second does not wait: the next renewal takes the VM, or finds it overtaken.
   void will_run();
+  void note_running();
   void give_up();
   // Calls the VMM's `resume`, and returns its status.
   int resume();
@@ -47,11 +53,17 @@ class VmFence {
   void find_disks();
   void keep_renewing();
   void renew_until_end();
+  Result<> renew();
+  Result<> take_for_users_start();
 
   const pageferry_options options_;  // Only its callbacks and flags last.
   std::optional<fence::Fence> fence_;
   Fd answer_;
   Synchronized<std::function<void()>> on_overtaken_;
+  enum class Lapse : uint8_t { kNone, kLeftUntaken, kRunsUntaken };
+  std::atomic<Lapse> lapse_ = Lapse::kNone;
+  std::mutex mending_lapse_;  // A renewal must not mark a run once a move has saved the VM.
+  std::atomic<bool> is_given_up_ = false;
   bool has_ended_ = false;
   std::promise<void> ending_;
   std::future<void> end_ = ending_.get_future();
