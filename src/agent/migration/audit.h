@@ -20,6 +20,9 @@ struct AuditResult {
   }
 };
 
+// Returns some blocks of a chunk, on any thread.
+using BlocksOf = std::function<BlockMask(ChunkIndex)>;
+
 // Whether an agent that has begun with this record knows every block that was settled unread. It
 // does not if an earlier agent may have settled some.
 bool can_audit(const Record& first);
