@@ -14,10 +14,10 @@ from support.handover.dead_vmm import await_the_answer
 from support.known import known_issue, the_known_issue
 from support.shims import preloading
 from support.staging import Staged
-from support.wire import BLOCK, MAX_STATE, Stage
+from support.wire import Stage
 
-# They end a source's ledger, each behind a word with its size.
-STATE_AND_TRAITS = MAX_STATE + 5 * BLOCK + 8
+# The word of a source's ledger that says where the VM's state is, behind a word with its size.
+STATE_NOTE = 4056
 
 WANT_VM = 1
 
@@ -91,7 +91,8 @@ def forget_the_state(vmm):
         with contextlib.suppress(FileNotFoundError):
             if "pageferry-ledger" in os.readlink(link):
                 with open(procfs.borrow(link), "r+b", buffering=0) as ledger:
-                    os.pwrite(ledger.fileno(), bytes(8), link.stat().st_size - STATE_AND_TRAITS)
+                    room = int.from_bytes(os.pread(ledger.fileno(), 8, STATE_NOTE), "little")
+                    os.pwrite(ledger.fileno(), bytes(8), room)
 
 
 def restart_and_kill_at_the_second_pause(host, vmm, keeps_state=False):
