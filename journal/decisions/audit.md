@@ -15,11 +15,21 @@ So the send path keeps no new account, and `--verify` or a move without precopy 
 
 The threads have ordinary priority, below all that serve other VMs' faults, and take no lock of the core's. `SCHED_IDLE` was not chosen: on a host whose cores are all busy it would hold the VM's memory and the drain without bound.
 
-## What it cannot tell
-`CleanBlocks` is not in the ledger. An agent that starts after the pause does not know which blocks its predecessor settled unread, and says `unknown`.
-The ledger's `fingerprinted` bits could stand in if each final send cleared them. But they cannot tell a hole that was trusted from a block that was sent only after the pause, so thin VMs would need a new map, and the ledger a new version.
+## After a restart
+Only the driver that paused the VM settles blocks unread. At first its `CleanBlocks` died with it, and the next agent said `unknown`.
 
-`unknown` exits with 0. A restart of an agent in postcopy has always done so, and the VM is no more likely to be wrong for it.
+| option | |
+| --- | --- |
+| Keep the live set in the ledger | It leaves no gap. But the VMM can write that memory, and the core asserts on the set. Not built |
+| Map it from a file in /run | It would need its own cleaning up, and a full /run would fail moves. Not built |
+| Use the ledger's `fingerprinted` bits | They cannot tell a hole that was trusted from a block that was sent only after the pause. Not built |
+| Copy the set behind the ledger once the last scan is over | Chosen. The set no longer changes then, so an ordinary thread copies it without a lock. The file only grows at its end, so the ledger keeps version 5 and fa98b1fa opens it |
+
+A successor compares and sends whatever its ledger does not call settled, but the destination may have settled such a block already. So the first successor, known by the epoch, also keeps the settled blocks as it found them.
+A changed block that is in both sets is stale. One that is only in the first makes the audit `unknown`.
+
+The audit is also `unknown` if the agent died before the copy was made, or if fa98b1fa made the ledger or paused the VM.
+`unknown` exits with 0, and a drain names the VM and goes on. The VM is no more likely to be wrong for a restart.
 
 ## Seeing the writer beforehand
 As its log starts, QEMU's adapter reads `/proc/*/maps`, and refuses the log if another process has a shared, writable mapping of the VM's memory. All memory is then compared, so the VM arrives whole.

@@ -49,7 +49,9 @@ pageferry_library(agent
     migration/migration.cc
     migration/attempt_note.cc
     migration/offer_note.cc
+    migration/paused_memory.cc
     migration/probes.cc
+    migration/trusted_blocks.cc
     migration/queue_reader.cc
     migration/acceptor.cc
     migration/shelf.cc migration/steering.cc

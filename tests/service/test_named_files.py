@@ -1,6 +1,8 @@
-"""An incoming VMM cannot empty a file that still holds another VM's memory."""
+"""A file that holds a VM's memory is not emptied for another VMM, nor sent once written over."""
 
 import pytest
+from rig import wait_until
+from support.known import known_issue, the_known_issue
 from support.shims import c_vmm
 
 pytestmark = pytest.mark.heavy
@@ -34,6 +36,43 @@ def test_the_file_of_a_vm_in_postcopy_is_not_emptied_for_another(a, b, start, ol
     assert b.wait(move).outcome == "completed"
     assert arriving.ask("check")["wrong_words"] == 0
     assert "in use by another VM" in intruder.error
+    # Nothing proves that the intruder has written no block.
+    assert a.wait(move).audit == ("clean" if old_vmm == "lives" else "unknown")
+
+
+@pytest.mark.parametrize(
+    "damage, agent", [("trunc", "lives"), ("zero", "lives"), ("trunc", "restarts")]
+)
+def test_memory_that_a_refused_vmm_has_written_is_not_delivered(a, b, start, damage, agent):
+    leaving, arriving = start(a, "a-db", "boot"), start(b, "b-db", "incoming")
+    move = a.migrate("db", b, 0, max_rate_gbit=0.001).id
+    arriving.wait("resumed")
+    wait_until(lambda: "kept the probes" in a.log.read_text(), "the probes to be read")
+    leaving.process.kill()
+    leaving.process.wait()
+    if agent == "restarts":
+        a.kill()
+    assert "in use by another VM" in start(a, "a-db", "incoming", damage).error
+    if agent == "restarts":
+        a.start()
+    a.cli("max-rate", "none", move)
+    assert "written over" in a.wait(move).reason
+    assert a.wait(move).outcome == "lost"
+    assert b.wait(move, lambda now: "no longer has" in now.waiting_for).remaining_bytes > 0
+
+
+@known_issue("a VMM that writes its file before it attaches loses a VM in postcopy")
+def test_a_vm_arrives_though_a_refused_vmm_has_written_its_file(a, b, start):
+    leaving, arriving = start(a, "a-db", "boot"), start(b, "b-db", "incoming")
+    move = a.migrate("db", b, 0, max_rate_gbit=0.001).id
+    arriving.wait("resumed")
+    leaving.process.kill()
+    leaving.process.wait()
+    assert start(a, "a-db", "boot", "zero").error
+    a.set_max_rate(0, move)
+    outcome = a.wait(move).outcome
+    with the_known_issue():
+        assert outcome == "completed" and arriving.ask("check")["wrong_words"] == 0
 
 
 def test_a_vm_can_come_back_into_the_file_that_it_has_left(a, b, start):

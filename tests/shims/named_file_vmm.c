@@ -1,7 +1,8 @@
-// usage: named_file_vmm SOCKET NAME FILE boot|incoming none|lockf|lockf-after|ofd-unlock|part
-// A VMM with no vCPUs, whose memory is a named file. Each word holds its own number plus one, and
-// each line of input has it count those that do not. The last word says how it locks the file
-// for purposes of its own, or that it has only a part of it.
+// usage: named_file_vmm SOCKET NAME FILE boot|incoming
+// none|lockf|lockf-after|ofd-unlock|part|trunc|zero A VMM with no vCPUs, whose memory is a named
+// file. Each word holds its own number plus one, and each line of input has it count those that do
+// not. The last word says how it locks the file for purposes of its own, that it has only a part of
+// it, or that it first empties it or zeroes its second half.
 
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -32,9 +33,11 @@ int main(int count, char** words) {
   if (strcmp(own, "lockf") == 0 && lockf(fd, F_TLOCK, 0) != 0) return attached("its own lock");
   if (strcmp(own, "ofd-unlock") == 0 && fcntl(fd, F_OFD_SETLK, &all) != 0)
     return attached("its own lock");
+  if (strcmp(own, "trunc") == 0 && ftruncate(fd, 0) != 0) return 1;
   if (ftruncate(fd, strcmp(own, "part") == 0 ? 2 * kBytes : kBytes) != 0) return 1;
   uint64_t* memory = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
   for (size_t i = 0; !incoming && i < kWords; ++i) memory[i] = i + 1;
+  if (strcmp(own, "zero") == 0) memset(memory + kWords / 2, 0, kBytes / 2);
   pageferry_region region = {memory, kBytes, fd, 0};
   pageferry_options options = {sizeof options,
                                words[1],

@@ -253,7 +253,8 @@ def test_an_agent_that_dies_with_collected_bits_loses_no_write(rig, a, b, relay,
     if not paused:
         move.make_passes()
         move.switch_over()
-    assert move.assert_moves().tracking == ("comparing" if paused else "log")
+    # An agent that starts after the pause does not speak for the tracking of the last one.
+    assert move.assert_moves().tracking == (None if paused else "log")
 
 
 @pytest.mark.parametrize("page_size", PAGE_SIZES)

@@ -1,9 +1,11 @@
 """A write that tracking misses is sent all the same where it can be foreseen, and told if not."""
 
+import contextlib
 import http.client
 import json
 import mmap
 import os
+import signal
 
 import pytest
 from qemu.versions import QEMU
@@ -11,7 +13,7 @@ from rig import wait_until
 from rig.units import MiB
 from support import ENDLESS, QUERIES, need_hugetlb, spec
 from support.counting import Counting
-from support.staging import Staged
+from support.relay import Relay
 
 # No vCPU writes here.
 QUIET = 12 * MiB
@@ -62,14 +64,69 @@ def test_the_audit_tells_whether_the_vm_has_stale_memory(rig, b, page_size, miss
     assert (shown["audit"], int(shown["stale_blocks"])) == (f"AUDIT_{verdict.upper()}", missed)
 
 
-def test_an_agent_that_took_over_in_postcopy_calls_the_audit_unknown(rig, a, b):
-    with Staged(rig, a, b) as move:
-        move.reach("postcopy")
+def await_kept_blocks(host):
+    wait_until(lambda: "kept the audit's blocks" in host.log.read_text(), "the blocks to be kept")
+
+
+def deliver_all_but_the_handover(rig, a, b, relay, missed):
+    """Returns a move that has sent all memory, and whose destination is held as it loads the VM."""
+    vm = rig.vm(logged("4KiB"))
+    leaving, arriving = vm.boot(a), vm.expect(b)
+    move = a.migrate(vm.name, relay, precopy_passes=1000 * ENDLESS).id
+    a.wait(move, lambda now: now.tracking == "log")
+    make_passes(a, move)
+    if missed:
+        leaving.ask("miss", offset=QUIET, admit="never")
+    arriving.hold("load")
+    a.switch_over(move)
+    arriving.wait("held")
+    return move, leaving, arriving
+
+
+@pytest.mark.parametrize("missed, restarts", [(0, 1), (1, 1), (1, 2)])
+def test_the_audit_outlives_the_agent_that_paused_the_vm(rig, a, b, missed, restarts):
+    move, _, arriving = deliver_all_but_the_handover(rig, a, b, b, missed)
+    arriving.hold("resume")
+    arriving.release()
+    a.wait(move, lambda now: now.phase == "postcopy" and now.remaining_bytes == 0)
+    await_kept_blocks(a)
+    for _ in range(restarts):
         a.kill()
         a.start()
-        move.assert_moves()
-        assert a.wait(move.id).audit == "unknown"
-        assert "unknown, since it could not be finished" in a.cli("status", move.id).stdout
+        a.wait(move, lambda now: now.phase == "postcopy")
+    wait_until(lambda: len(arriving.events("held")) == 2, "the VMM to be asked to resume")
+    arriving.release()
+
+    watch = a.cli("status", "--watch", move)
+    assert watch.returncode == (18 if missed else 0)
+    assert a.status(move).audit == ("stale" if missed else "clean")
+    assert "all memory is compared" not in a.cli("status", move).stdout
+
+
+def test_an_attempt_that_was_left_and_taken_over_is_audited(rig, b):
+    a = rig.host("a", {"migration.peer_timeout": "3s"})
+    with contextlib.closing(Relay(a, b)) as relay:
+        move, leaving, arriving = deliver_all_but_the_handover(rig, a, b, relay, missed=1)
+        for host in (a, b):
+            host.wait(move, lambda now: now.remaining_bytes == 0)
+        relay.closed_channels = ["urgent", "bulk"]
+        relay.cut()
+        leaving.process.signal(signal.SIGSTOP)
+        a.cancel(move)
+        a.wait(move, lambda now: "resume" in now.waiting_for)
+        leaving.process.kill()
+        arriving.release()
+        take_over = ["take-over", move, "--source-is-powered-off"]
+        wait_until(lambda: b.cli(*take_over).returncode == 0, "the take-over", every=0.5)
+        assert b.wait(move).outcome == "completed"
+        relay.release()
+
+        def has_ended():
+            a.cli("retry", move, "--not-started-elsewhere")
+            return a.status(move).outcome
+
+        wait_until(has_ended, "the source to find the VM", every=0.5)
+        assert (a.status(move).outcome, a.status(move).audit) == ("completed", "stale")
 
 
 @pytest.mark.heavy

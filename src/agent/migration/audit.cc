@@ -15,7 +15,7 @@ constexpr uint64_t kStripeChunks = 16 * kMiB / kChunkBytes;
 
 class Auditor {
  public:
-  Auditor(const Ledger& ledger, const GuestMemory& memory, const CleanBlocks& trusted)
+  Auditor(const Ledger& ledger, const GuestMemory& memory, const BlocksOf& trusted)
       : ledger_(ledger), memory_(memory), trusted_(trusted), comparer_(ledger) {}
 
   // Any number of threads may call this at once. Each returns when no stripe is left.
@@ -32,7 +32,7 @@ class Auditor {
 
  private:
   void check(ChunkIndex chunk) {
-    BlockMask blocks = trusted_[chunk];
+    BlockMask blocks = trusted_(chunk);
     if (blocks == 0) return;
     BlockMask sent = ledger_.may_have_sent(chunk) ? blocks & with_fingerprints(chunk) : 0;
     // A memory error in the ledger turns fingerprints into zeros.
@@ -72,7 +72,7 @@ class Auditor {
 
   const Ledger& ledger_;
   const GuestMemory& memory_;
-  const CleanBlocks& trusted_;
+  const BlocksOf& trusted_;
   const Comparer comparer_;
   std::atomic<uint64_t> next_ = 0;
   std::atomic<uint64_t> stale_blocks_ = 0;
@@ -81,14 +81,8 @@ class Auditor {
 
 }  // namespace
 
-bool can_audit(const Record& first) {
-  bool trusts_no_tracking = first.verify != 0 || first.fixed_passes == 0;
-  return first.stage < Stage::kPaused || first.is_between_attempts() || trusts_no_tracking;
-}
-
-AuditResult audit_memory(const Ledger& ledger, const GuestMemory& memory,
-                         const CleanBlocks& trusted, unsigned threads,
-                         const std::function<bool()>& gives_up) {
+AuditResult audit_memory(const Ledger& ledger, const GuestMemory& memory, const BlocksOf& trusted,
+                         unsigned threads, const std::function<bool()>& gives_up) {
   Auditor auditor(ledger, memory, trusted);
   uint64_t stripes = divide_up(ledger.layout().chunk_limit().value, kStripeChunks);
   ThreadGroup group;

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "core/handover/ledger.h"
-#include "core/transfer/clean_blocks.h"
 #include "memory/guest_memory.h"
 
 // A block that tracking calls clean is settled without being read after the pause. If tracking has
@@ -23,15 +22,10 @@ struct AuditResult {
 // Returns some blocks of a chunk, on any thread.
 using BlocksOf = std::function<BlockMask(ChunkIndex)>;
 
-// Whether an agent that has begun with this record knows every block that was settled unread. It
-// does not if an earlier agent may have settled some.
-bool can_audit(const Record& first);
-
 // Compares the `trusted` blocks of `memory` with what the destination holds: the bytes of their
 // fingerprints, or zeros where none were sent. It takes no lock, and works on up to `threads` new
 // threads of ordinary priority, so that faults of other VMs come first. Those call `gives_up`.
-AuditResult audit_memory(const Ledger& ledger, const GuestMemory& memory,
-                         const CleanBlocks& trusted, unsigned threads,
-                         const std::function<bool()>& gives_up);
+AuditResult audit_memory(const Ledger& ledger, const GuestMemory& memory, const BlocksOf& trusted,
+                         unsigned threads, const std::function<bool()>& gives_up);
 
 }  // namespace pageferry

@@ -28,8 +28,7 @@ class AuditTest : public OnEachPageSize {
   Ledger& ledger() { return test_->ledger; }
   void write_block(uint64_t index) { region_->page(0)[index * kBlockBytes + 7] = 1; }
   AuditResult audit(bool gives_up = false) {
-    CleanBlocks trusted(test_->layout);
-    trusted.handle_read({0}, 0b110111);
+    auto trusted = [](ChunkIndex chunk) { return BlockMask{chunk.value == 0 ? 0b110111U : 0}; };
     return audit_memory(ledger(), *memory_, trusted, 2, [&] { return gives_up; });
   }
 
@@ -64,14 +63,6 @@ TEST_P(AuditTest, IsUnknownWhenAFingerprintIsLost) {
   write_block(1);
   ledger().fingerprints({0})[1] = {};
   EXPECT_EQ(audit().verdict(), Audit::kUnknown);
-}
-
-TEST(CanAudit, NotWhatAnEarlierAgentMayHaveSettledUnread) {
-  EXPECT_TRUE(can_audit({.attempt = {1}, .stage = Stage::kCopying}));
-  EXPECT_TRUE(can_audit({.stage = Stage::kPaused}));
-  EXPECT_FALSE(can_audit({.attempt = {1}, .stage = Stage::kPaused}));
-  EXPECT_FALSE(can_audit({.attempt = {1}, .stage = Stage::kCompleted}));
-  EXPECT_TRUE(can_audit({.attempt = {1}, .stage = Stage::kCompleted, .verify = 1}));
 }
 
 }  // namespace

@@ -16,6 +16,10 @@ constexpr Duration kUsualPreparation = 2s;
 }  // namespace
 
 Summary Source::summary(Instant now) const {
+  // A Source that began after the pause cannot speak for what an earlier one has settled.
+  const bool knows_tracking =
+      stage() != kPreparing && (!began_after_pause_ || ledger_.record().fixed_passes == 0);
+  const bool knows_missed = ledger_.record().verify != 0 && !began_after_pause_;
   return {.record = ledger_.record(),
           .cleaned_up = handover_.is_cleaned_up(),
           .resumption = handover_.resumption(),
@@ -44,10 +48,9 @@ Summary Source::summary(Instant now) const {
           .dirty_rate = precopy_.passes().dirty_rate(),
           .host_max_rate = link_.limit().rate(),
           .contended = link_.capacity().is_contended(),
-          .tracking = stage() == kPreparing ? std::nullopt : std::optional(tracking()),
+          .tracking = knows_tracking ? std::optional(tracking()) : std::nullopt,
           .tracking_note = precopy_.tracking().note(),
-          .missed_blocks =
-              ledger_.record().verify != 0 ? std::optional(table_.missed_blocks()) : std::nullopt,
+          .missed_blocks = knows_missed ? std::optional(table_.missed_blocks()) : std::nullopt,
           .throttled = stage() == kCopying && precopy_.cap().is_throttled(now)};
 }
 

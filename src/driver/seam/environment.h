@@ -62,6 +62,9 @@ class SourceEnvironment : public virtual Environment {
   virtual Result<std::optional<std::vector<std::byte>>> kept_state() = 0;
   // From now on the VM may not be booted on this host. The core's lock is held.
   virtual void before_handover() {}
+  // The last scan is over, so `trusted` no longer changes. This starts to put it where the next
+  // agent's audit finds it, and does not wait.
+  virtual void keep_for_audit(const CleanBlocks& /*trusted*/, const Record& /*record*/) {}
   // Checks the blocks that tracking has vouched for against the VM's memory, and notes the result
   // in the ledger. It takes as long as reading them does. Any thread may call `gives_up`.
   virtual void audit(const CleanBlocks& /*trusted*/, const std::function<bool()>& /*gives_up*/) {}
