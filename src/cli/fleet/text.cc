@@ -171,6 +171,10 @@ std::string losses_of(const v1::HostStatus& host) {
     text += fmt::format("{} {} on its way from {}.\n", loss.vm(),
                         loss.unsure() ? "may have been lost" : "was LOST", host.name());
   }
+  for (const std::string& vm : host.unaudited()) {
+    text += fmt::format("{} from {} has arrived, but its memory could not be audited.\n", vm,
+                        host.name());
+  }
   return text;
 }
 
