@@ -14,7 +14,7 @@ from support import is_stopped, need_hugetlb, own_tmpfs, spec
 from support.hostile import NEVER_LAUNCHES
 from support.relay import Relay, final_memory
 from support.shims import preloading
-from support.staging import SMALL
+from support.staging import SMALL, Staged
 from support.tenant import Tenant
 from support.wire import Stage
 
@@ -417,3 +417,23 @@ def test_a_launch_is_repeated_once_the_vms_last_vmm_has_exited(rig, a):
     last.process.kill()
     assert a.wait(id).outcome == "completed"
     os.kill(b.vms()[vm.name].pid, signal.SIGKILL)  # The rig ends only what it has started itself.
+
+
+@pytest.mark.heavy
+def test_a_launch_is_repeated_if_the_vms_last_move_from_there_had_yet_to_end(rig, a):
+    """The old VMM lives until its agent has audited the move, and so its unit is still active."""
+    active, b = rig.directory / "active", rig.host("b")
+    script = f'if [ -e {active} ]; then touch {active}.asked; else exec "$@"; fi'
+    active.touch()
+    with Staged(rig, b, a) as away:
+        b.config["launcher.command"] = ["sh", "-c", script, "sh", *away.vm.command]
+        b.stop(), b.start()
+        wait_until(b.vms, "the VMM to attach again")
+        away.reach("finish")
+        wait_until(lambda: a.vms()[away.vm.name].state == "running", "the VM to be free")
+        back = a.migrate(away.vm.name, b).id
+        wait_until(Path(f"{active}.asked").exists, "the launcher")
+        active.unlink()
+        away.go_on()
+        assert a.wait(back).outcome == "completed"
+    os.kill(b.vms()[away.vm.name].pid, signal.SIGKILL)
