@@ -26,8 +26,8 @@ void Roster::run(std::shared_ptr<Migration> migration) {
     do migration->run();
     while (replace_by_successor(migration));
     on_end_(*migration);
-    Debriefs::Half own{migration->record(), migration->vm_name(), migration->peer_version(),
-                       migration->recording(), migration->slow_faults()};
+    Debriefs::Half own{migration->record(),    migration->vm_name(),     migration->peer_version(),
+                       migration->recording(), migration->slow_faults(), migration->memory_bytes()};
     {
       ScopedLock end_lock(mutex_);
       std::erase(migrations_, migration);

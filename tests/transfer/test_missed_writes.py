@@ -6,14 +6,18 @@ import json
 import mmap
 import os
 import signal
+import time
 
 import pytest
+from fake_vmm import FakeVmm, memfd
 from qemu.versions import QEMU
 from rig import wait_until
-from rig.units import MiB
-from support import ENDLESS, QUERIES, need_hugetlb, spec
+from rig.units import GiB, MiB
+from support import ENDLESS, QUERIES, is_stopped, need_hugetlb, spec
 from support.counting import Counting
 from support.relay import Relay
+from support.reporting.explain import debrief_of
+from support.wire import Stage
 
 # No vCPU writes here.
 QUIET = 12 * MiB
@@ -103,8 +107,8 @@ def test_the_audit_outlives_the_agent_that_paused_the_vm(rig, a, b, missed, rest
     assert "all memory is compared" not in a.cli("status", move).stdout
 
 
-def test_an_attempt_that_was_left_and_taken_over_is_audited(rig, b):
-    a = rig.host("a", {"migration.peer_timeout": "3s"})
+def test_an_attempt_that_was_left_and_taken_over_is_audited(rig):
+    a, b = (rig.host(name, {"migration.peer_timeout": "3s"}) for name in "ab")
     with contextlib.closing(Relay(a, b)) as relay:
         move, leaving, arriving = deliver_all_but_the_handover(rig, a, b, relay, missed=1)
         for host in (a, b):
@@ -112,6 +116,7 @@ def test_an_attempt_that_was_left_and_taken_over_is_audited(rig, b):
         relay.closed_channels = ["urgent", "bulk"]
         relay.cut()
         leaving.process.signal(signal.SIGSTOP)
+        wait_until(lambda: is_stopped(leaving.process), "the VMM to stop")
         a.cancel(move)
         a.wait(move, lambda now: "resume" in now.waiting_for)
         leaving.process.kill()
@@ -127,6 +132,23 @@ def test_an_attempt_that_was_left_and_taken_over_is_audited(rig, b):
 
         wait_until(has_ended, "the source to find the VM", every=0.5)
         assert (a.status(move).outcome, a.status(move).audit) == ("completed", "stale")
+
+
+@pytest.mark.heavy
+def test_the_destination_of_a_large_vm_awaits_its_sources_call_beyond_ten_seconds(rig, a, b):
+    """The source calls for the debrief only after its audit. Here a relay holds it up instead."""
+    for host in (a, b):
+        (file := memfd(b"")).truncate(64 * GiB)
+        assert FakeVmm(range(64 * GiB), incoming=host is b, file=file).attach(host)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.HANDED_OVER, destination=Stage.LOST)
+        move = a.migrate("fake", relay, precopy_passes=1).id
+        wait_until(b.migrations, "the move to reach b")
+        assert b.wait(move).outcome == "completed"
+        time.sleep(11)
+        assert not a.status(move).outcome
+        relay.release()
+        assert debrief_of(a, move).heard_facts and debrief_of(b, move).heard_facts
 
 
 @pytest.mark.heavy

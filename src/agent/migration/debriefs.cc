@@ -16,6 +16,8 @@ namespace {
 
 // How long the peer may take to call or to answer. It first has to sync its disk and free a VM.
 constexpr Duration kPatience = 10s;
+// The source of a move that has completed first audits it, and gets a second for this much memory.
+constexpr uint64_t kAuditedInASecond = kGiB;
 // Enough for the largest trace over a round trip of 150 ms.
 constexpr Duration kLongestCall = 1min;
 // Each has a thread, and a peer that ends one migration after another must not pile them up.
@@ -239,7 +241,7 @@ Result<> Debriefs::swap_halves(Appointment& appointment, const Half& own,
   const bool is_source = own.record.role == Role::kSource;
   const Role other = is_source ? Role::kDestination : Role::kSource;
   const std::string id = to_string(own.record.id);
-  Call call(PF_TRY(is_source ? dial(host_, own.record) : await_call(appointment)), stop_);
+  Call call(PF_TRY(is_source ? dial(host_, own.record) : await_call(appointment, own)), stop_);
   if (is_source) PF_TRY(call.greet(hello_for(own)));
 
   v1::Facts facts;
@@ -267,9 +269,11 @@ Result<> Debriefs::swap_halves(Appointment& appointment, const Half& own,
   return {};
 }
 
-Result<std::unique_ptr<Connection>> Debriefs::await_call(Appointment& appointment) {
+Result<std::unique_ptr<Connection>> Debriefs::await_call(Appointment& appointment,
+                                                         const Half& own) {
+  const uint64_t audited = own.record.stage == Stage::kCompleted ? own.memory_bytes : 0;
   ScopedLock lock(mutex_);
-  called_.wait_for(lock, kPatience,
+  called_.wait_for(lock, kPatience + std::chrono::seconds(audited / kAuditedInASecond),
                    [&]() PF_REQUIRES(mutex_) { return appointment.call || stopping_; });
   if (appointment.call) return std::move(appointment.call);
   return fail("{}", stopping_ ? "this host's agent was stopped" : "it did not call");

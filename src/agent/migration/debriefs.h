@@ -29,6 +29,7 @@ class Debriefs {
     uint16_t peer_version = 0;  // Of the wire protocol. 0 if the peer was never heard.
     v1::Recording recording;    // The disk may not have taken the last of it.
     SlowFaults slow_faults;
+    uint64_t memory_bytes = 0;
   };
 
   // A debrief is pending for as long as its appointment lives.
@@ -48,8 +49,8 @@ class Debriefs {
   std::optional<wire::Frame> adopt(Greeted& greeted);
 
   // Stores our half in the history, and then the peer's. The calling thread does the work, which
-  // takes little more than a minute at worst. It does nothing for a migration that has not ended,
-  // or whose debrief an earlier agent has begun.
+  // takes little more than a minute at worst, after the source's audit. It does nothing for a
+  // migration that has not ended, or whose debrief an earlier agent has begun.
   void hold(Appointment& appointment, const Half& own);
 
   // Makes all calls of hold() give up soon, now and from now on.
@@ -57,7 +58,7 @@ class Debriefs {
 
  private:
   Result<> swap_halves(Appointment& appointment, const Half& own, v1::Recording& recording);
-  Result<std::unique_ptr<Connection>> await_call(Appointment& appointment);
+  Result<std::unique_ptr<Connection>> await_call(Appointment& appointment, const Half& own);
 
   Host& host_;
   const EventFd stop_;  // It is never cleared.
