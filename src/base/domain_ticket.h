@@ -31,10 +31,13 @@ struct DomainId {
   // Whether both have one UUID, whatever they were called.
   constexpr bool is_same_domain(const DomainId& other) const {
     if (ticket == 0 || other.ticket == 0) return false;
-    auto has = [](const DomainId& id, uint64_t hash) {
-      return id.ticket == hash || (is_uuid(id.vm) && domain_ticket(id.vm) == hash);
+    // Two domains that go by their UUIDs have equal tickets if they have one name.
+    const bool are_uuids = is_uuid(vm) && is_uuid(other.vm);
+    auto has_uuid_of = [](const DomainId& id, const DomainId& named) {
+      return is_uuid(named.vm) && id.ticket == domain_ticket(named.vm);
     };
-    return has(other, ticket) || (is_uuid(vm) && has(other, domain_ticket(vm)));
+    return (are_uuids ? vm == other.vm : ticket == other.ticket) || has_uuid_of(*this, other) ||
+           has_uuid_of(other, *this);
   }
 };
 

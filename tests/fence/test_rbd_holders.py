@@ -14,6 +14,7 @@ from rig import Rig, wait_until
 from support.counting import Counting
 from support.fenced import loaded, refusal_of_a_boot, why_no_fence
 from support.qemu.run_state import power_off
+from support.known import known_issue, the_known_issue
 from support.relay import Relay
 from support.released import BOTH_WAYS, taken_from
 from support.wire import Stage
@@ -166,6 +167,17 @@ def test_no_boot_writes_the_base_of_a_vm_that_has_a_snapshot(rig, a, b, ceph):
     assert_is_refused()
     booted(rig, c, *overlay("clone")[1])
     there.await_counting()
+
+
+@known_issue("a base is reserved only if it has the VM's mark")
+def test_nor_one_that_the_vm_has_never_run_on(rig, a, b, ceph):
+    image, top = new_image(ceph), rig.directory / "top"
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", top, "4M"], check=True)
+    below = f"driver=rbd,pool={POOL},image={image},user={USER},conf={ceph.conf}".split(",")
+    options = "format=qcow2,if=virtio,backing.driver=raw", *(f"backing.file.{o}" for o in below)
+    booted(rig, a, "-drive", ",".join([f"file={top}", *options]))
+    with the_known_issue():
+        assert "would run twice" in refusal_of_a_boot(rig, b, QEMU, *ceph.drive(image))
 
 
 def test_a_boot_that_is_refused_or_fails_leaves_no_lock(rig, a, b, ceph):

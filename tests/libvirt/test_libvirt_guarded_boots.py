@@ -70,6 +70,17 @@ def test_the_record_of_a_departure_follows_the_uuid(rig):
     domain.start(alpha)
 
 
+def test_namesakes_that_go_by_their_uuids_are_two_domains(rig):
+    domain, alpha, beta = unfenced(cloud := Cloud(rig), name="web server")
+    identity = str(domain.fields["uuid"])
+    wait_until(alpha.agent.vms, "the domain to be listed")
+    assert Move(domain, alpha, beta).process.wait() == 0
+    wait_until(lambda: record_of(alpha, identity), "the record of the departure")
+    wait_until(lambda: not alpha.virsh("list", "--name"), "the source's QEMU to end")
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    BareDomain(cloud, disk="", name="web server").start(alpha)
+
+
 def test_a_record_that_qemu_cannot_read_is_left_to_the_agent(rig):
     domain, alpha, beta = unfenced(cloud := Cloud(rig))
     domain.move(alpha, beta).by_pageferry()

@@ -10,6 +10,8 @@ Known from a review. A domain left, another with its name and another UUID left 
 
 **Not chosen:** to file every domain's record under its UUID. The emulator and the agent of fa98b1fa look under the name, so each record would have needed two homes.
 
+**A bug in that,** which its tester found. A domain whose name is no name for a VM goes by its UUID, and its ticket is a hash of that name. So two such namesakes had equal tickets, and the second was refused where the first had left. Their UUIDs now decide.
+
 VMs without a manager have nothing but their name, and keep [that limit](host-has-no-lead.md).
 
-**Test.** `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).
+**Tests.** `test_the_record_of_a_departure_follows_the_uuid` and the one after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).
