@@ -91,10 +91,12 @@ TEST(Limits, AStormOnALinkThatIsTakenForFasterCostsUnderAHalfMore) {
   EXPECT_LT(copies_in_a_storm_on_100_mbit(Rate::gbit(4)), 1.5);
 }
 
-// test_the_pause_of_a_managed_vm_does_not_wait_for_anothers_postcopy
-TEST(Limits, AManagedVmIsOfferedWithin3SecondsOfItsPauseBesideAStorm) {
+// Returns whether the managed VM's load has faulted, which depends on the seed.
+bool expect_an_offer_within_3_seconds_beside_a_storm(uint64_t seed) {
+  SCOPED_TRACE(seed);
   constexpr Duration kHang = 1s;  // So that the pause falls into the other VM's postcopy.
   Plan plan = plan_for(0.5);
+  plan.seed = seed;
   plan.vms.push_back({.shapes = {{16 * kMiB, 2 * kMiB}},
                       .vcpus = 4,
                       .think = 20ms,
@@ -106,9 +108,20 @@ TEST(Limits, AManagedVmIsOfferedWithin3SecondsOfItsPauseBesideAStorm) {
   Played played(plan);
   const Record managed = played.summary(0).record, other = played.summary(1).record;
   const Instant paused = managed.paused + kHang;
-  ASSERT_LT(other.handed_over, paused);
-  ASSERT_GT(other.ended, paused + 3s);
+  EXPECT_LT(other.handed_over, paused);
+  EXPECT_GT(other.ended, paused + 3s);
   EXPECT_LT(managed.handed_over, paused + 3s);
+  return played.summary(0).faults.count > 0;
+}
+
+// test_the_pause_of_a_managed_vm_does_not_wait_for_anothers_postcopy
+TEST(Limits, AManagedVmIsOfferedWithin3SecondsOfItsPauseBesideAStorm) {
+  constexpr int kOfEachKind = 4;
+  int plain_loads = 0, faulting_loads = 0;
+  for (uint64_t seed = 1; std::min(plain_loads, faulting_loads) < kOfEachKind; ++seed) {
+    ASSERT_LE(seed, 100) << "one kind of load has become rare";
+    ++(expect_an_offer_within_3_seconds_beside_a_storm(seed) ? faulting_loads : plain_loads);
+  }
 }
 
 }  // namespace

@@ -52,11 +52,13 @@ def test_a_deadline_at_risk_does_not_wait_for_a_back_off(rig):
 
 
 def test_a_busy_vm_is_switched_over_in_time_for_its_deadline(rig):
+    wire_s = 4.2
     plane, a = fleet_with_a_busy_vm(rig)
     drain = ["drain", "a", "--detach", *UNMET_CAP, "--give-up-after", "1h"]
     plane.ask(*drain)
     move = a.wait(await_move(a, 1).id, lambda move: move.passes >= 2)
-    assert move.postcopy_forecast_s > 0, "the planner goes by this figure"
+    # The planner goes by this figure, which a busy machine only lengthens.
+    assert move.postcopy_forecast_s > 0.8 * wire_s, "nearly all of its memory has to cross again"
     plane.cli("drain", "a", "--dry-run")  # This waits for a fresh report.
     plane.ask(*drain, "--deadline", "9s")
     await_end_of_precopy(a, move, "ordered")

@@ -148,11 +148,11 @@ def move_in_postcopy(rig, rate, vcpus=16, flags=(), config=None):
 
 
 def test_a_link_whose_rate_is_known_carries_each_page_once(rig):
-    """On a busy machine a late frame is sent again, at most as often as kMostTries allows.
+    """On a busy machine a late frame is sent again. The budget in resends.cc pays for 3/8 more.
 
     The limit of 1.1 copies is on virtual time, in lab/sim/limits_test.cc.
     """
-    assert 1 <= move_in_postcopy(rig, "0.1Gbit") <= 13
+    assert 1 <= move_in_postcopy(rig, "0.1Gbit") < 1.5
 
 
 def test_a_slower_link_is_not_sent_each_page_over_and_over(rig):
