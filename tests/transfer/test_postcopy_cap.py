@@ -75,6 +75,15 @@ def test_the_cap_counts_memory_that_is_put_back_behind_a_pass(simulate):
         assert vm["postcopy_s"] <= 0.25 and vm["throttled_s"] > 0, ops_per_s
 
 
+def test_a_cap_of_twice_the_whole_vm_slows_no_guest_that_writes_in_a_loop(simulate):
+    """Laps put the same memory back again and again within one pass."""
+    for ops_per_s in (150, 200, 300, 1000, 2000, 4000, 8000):
+        loader = dict(LOADER, vcpus=2, ops_per_s=ops_per_s)
+        capped = spec("32MiB", "4KiB", [loader], dirty_log=True, max_postcopy_ms=5400)
+        (vm,) = simulate(capped, link=dict(gbit=GBIT))
+        assert vm["throttled_s"] == 0, ops_per_s
+
+
 def test_the_deadline_lifts_the_throttle(rig, a, b):
     a.config["migration.max_blackout"] = "0ms"
     move = Move(rig, a, b)
