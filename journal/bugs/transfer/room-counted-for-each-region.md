@@ -10,4 +10,4 @@ Found by an independent tester of the data path.
 
 **Fix.** Room is counted once for each file system, less what other arriving VMs on it have been promised. Nothing is reserved, so another program can still take it later.
 
-**Tests.** The first two in [test_room.py](../../../tests/transfer/test_room.py).
+**Tests.** The first two in [test_room_counted_once.py](../../../tests/transfer/test_room_counted_once.py).

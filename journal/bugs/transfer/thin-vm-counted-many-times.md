@@ -10,4 +10,4 @@ Found by an independent tester of the data path.
 
 **Fix.** A file's pages are counted once. Asking the kernel for each region's own pages would be exact, but walks them all at every `list`. Only the sum is ever used.
 
-**Test.** `test_the_holes_of_regions_in_one_file_need_no_room` in [test_room.py](../../../tests/transfer/test_room.py).
+**Test.** `test_the_holes_of_regions_in_one_file_need_no_room` in [test_room_counted_once.py](../../../tests/transfer/test_room_counted_once.py).
