@@ -23,11 +23,11 @@ Every planted bug was in a copy of the tree, and the new check failed on it. Rep
 | 5 | A VMM collapses its ledger | No fault over 500 ms in 15 s | The same for over 30 collapses. The agent loses at most the pinned page | No page is pinned | 20 |
 | 6 | A VMM keeps its huge pages locked | An attach takes under 5 s | Another VMM gets in while the tenant still waits for its answer, and the agent has not mapped that file | No look at the lock; a look under a lock that all VMMs need | 8 |
 | 7 | `test_faults_overtake_bulk` | At most 512 KiB ahead | Virtual, with the same limit | Bulk 25 ms ahead of the link, which breaks "fault service" first; unpaced bulk | virtual |
-| 8 | test_slow_paths.py | Under 1.1 and 2 copies | Virtual, with 1.1 and 1.5. With real processes, the first has the code's bound of 13. The second keeps its 2, which rests on a budget of bytes | Frames are overdue at once; copies without end | virtual |
+| 8 | test_slow_paths.py | Under 1.1 and 2 copies | Virtual, with 1.1 and 1.5. With real processes, the first has 1.5. The second keeps its 2, which rests on a budget of bytes | Frames are overdue at once; copies without end | virtual |
 | 9 | A fault on the page that bulk is sending | Under 1.05 copies | Virtual, with the same limit. With real processes, under the 1.4 of starting again | Frames are overdue at once | virtual |
 | 10 | test_starved_pause.py | An offer within 3 s | Virtual, with the same limit. With real processes, the offer comes while the other VM still lacks over 16 MiB | A paused VM's bulk never presses, caught by both | 5 of each plain case |
 | 11 | A deadline and a back-off | A wait under 7 s | Virtual, with the same limit. With real processes, the next move is a hurried one | A hurry keeps the back-off | virtual; 3 real |
-| 12 | A deadline and a busy VM | Over 3.36 s is left | Virtual, with the same limit. With real processes, there is a forecast, and precopy ends on an order | The planner trusts `progress` | virtual; 3 real |
+| 12 | A deadline and a busy VM | Over 3.36 s is left | Virtual, with the same limit. With real processes, the forecast is over 3.36 s, and precopy ends on an order | The planner trusts `progress` | virtual; 3 real |
 | 13 | A flood of facts | A ratio of CPU times | Of 400 calls, the agent reads one of a QEMU's and none of a stranger's | Every call is parsed | 20 |
 | 14 | test_whole_blackouts.py | Two hosts agree within 20 ms | Within 1 µs, since one tells the other | The source adds 5 ms | 20 |
 | 15 | test_explain.py | A gap is borne out by 10 and 20 ms | Unchanged. Only a false gap fails it, and that was the product's | | 12 of each, before that fix |
@@ -41,8 +41,28 @@ Every planted bug was in a copy of the tree, and the new check failed on it. Rep
 | 19 | test_postcopy_cap.py | The forecast is over 0.25 s | The same, but each collection waits for a lap of the writer | A quarter of the forecast | 50 |
 | 20 | test_qemu_survives.py | Under 16 MiB of growth | The same, but events come in batches, and each is read before the next | The adapter keeps 4 KiB of each read | 5 |
 
+## A review
+Someone who wrote none of them read every change to an existing test since 29cd5637. Only the verdicts that name a planted bug or a figure rest on more than reading.
+
+| | verdict | can it fail by chance? |
+| --- | --- | --- |
+| 1, 2 | As strict on a quiet machine. On crowded cores the margins were 6 to 220 ms, for holds of 700 to 2,160 | The three faults that still ask for 90%. Also the slow libvirtd, if its step begins 0.7 s late |
+| 3 to 6, 13 | As strict: each counts what caused the delay or the growth. So 4 and 5 no longer need `own_cores` | No |
+| 7 | Looser with real processes. The old check would also have missed a default of `link.bulk_ahead` that is 16 times too large, so no real test guards that setting | As before |
+| 8 | **Was looser:** no move can break a bound of 13. It is now 1.5. 24 crowded moves took at most 1.03, and 51 more passed | Only if over half of all frames are late |
+| 9, 11 | Looser with real processes, and as strict on virtual time. The decisions are in the code that runs there | 9, if two fifths of the page are late |
+| 10 | **Was looser:** the virtual test had no load that faults, and passed with [the old bug](../transfer/load-that-faults-starves-the-pause.md) planted. It now draws seeds until four loads have faulted, and catches it. The real test caught it too, by a pause of 10 s, so it does not need its timeout of 5 s | No |
+| 12 | **Was looser:** any forecast above zero passed. The old test caught an agent that reports 45% of it. The forecast must now cover four fifths of the VM. It was 4.2 to 4.4 s on crowded cores, and 21 runs passed | If the guest gets no core for a whole pass, as before |
+| 14, 16 | Stricter | No |
+| 15, 17 to 19 | As strict. In test_bench.py a count has replaced the upper limit | The lateness in test_storm.py and test_bench.py is still measured, but only from below |
+| 20 | As strict for a leak. An adapter that only reads too slowly now passes | No |
+| test_room.py | **Four tests were lost,** when new ones were written over their file. They are back, unchanged, in test_room_counted_once.py | No |
+| test_libvirt_fence_streams.py | As strict. It forgets a departure so that the boot guard admits the twin, and the fence must still refuse the resume | No |
+| test_stored_ownership.py | As strict, but for the time in one entry, which a boot renews by design. That entry must still be there, and stale | No |
+| All others | As strict or stricter. They follow a change of the product or of the last release. test_drain_after_qemus_postcopy.py has a smaller guest for the same loss, and now demands `unknown` | Not more than before |
+
 ## What is left
-- **No replacement has had its 50 runs but one,** and none has run under AddressSanitizer. Under ThreadSanitizer only 1 and 2 have run, and the tests of lateness and of progress, 3 times each.
+- **No replacement has had its 50 runs but two,** and none has run under AddressSanitizer. Under ThreadSanitizer only 1 and 2 have run, and the tests of lateness and of progress, 3 times each.
 - **Two ratios are orders already, and stay:** `kvmclock_lost_ms` in test_storm.py, and `slowest_ms` in test_database.py. In each, one interval lies within the other.
 - **Three tests of faults still ask for 90% of a measured time:** a lossy link, urgent lanes that deliver nothing, and a crawling link. Nothing is held there for a known time. On crowded cores no millisecond of theirs was unexplained.
 - **`flooding()` still bounds resident memory.** A count would miss a buffer that grows. On crowded cores the growth was 6 to 75 MiB, for a limit of 256.
