@@ -11,6 +11,17 @@ from support.fleets import await_grant, give_back, patch, start_fleet, status
 
 pytestmark = pytest.mark.heavy
 
+# A throwaway copy of / with an empty /run, in which only the rig's folder is the machine's.
+IN_OWN_ROOT = """set -e
+rig=$1 checkout=$2 && shift 2
+layer=$(mktemp -d -p "$rig") && mount -t tmpfs none "$layer"
+mkdir "$layer/changes" "$layer/work" "$layer/root" && root=$layer/root
+mount -t overlay -o "lowerdir=/,upperdir=$layer/changes,workdir=$layer/work" none "$root"
+mount -t tmpfs none "$root/run" && mount -t proc none "$root/proc" && mount -R /dev "$root/dev"
+mount --mkdir -B "$rig" "$root$rig" && mount --mkdir -B -o ro "$checkout" "$root$checkout"
+exec chroot "$root" env -C "$PWD" "$@"
+"""
+
 
 def start_reboot_agent(rig, machine, boot, patch_command="touch patched"):
     """It runs in a folder that stands for the host's /run in that boot."""
@@ -19,7 +30,8 @@ def start_reboot_agent(rig, machine, boot, patch_command="touch patched"):
     variables |= dict(ASK_OPTIONS=f"--config {machine.host.config_file}")
     variables |= dict(PATCH_COMMAND=patch_command, REBOOT_COMMAND="touch reboots")
     # The shell's child has to end with it.
-    command = ["unshare", "--pid", "--fork", "--kill-child"]
+    command = ["unshare", "--mount", "--pid", "--fork", "--kill-child"]
+    command += ["sh", "-c", IN_OWN_ROOT, "sh", rig.directory, ROOT]
     command += [ROOT / "packaging/systemd/reboot-agent.sh"]
     log = run.with_suffix(".log")
     return rig.adopt(Process(command, log, cwd=run, env=os.environ | variables)), run
