@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (164), [libvirt](libvirt/README.md) (75), [ownership](ownership/README.md) (173), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (71), [security](security/README.md) (31), [service](service/README.md) (51), [tests](tests/README.md) (30), [transfer](transfer/README.md) (60).
+By area: [fleet](fleet/README.md) (165), [libvirt](libvirt/README.md) (77), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (73), [security](security/README.md) (32), [service](service/README.md) (55), [tests](tests/README.md) (30), [transfer](transfer/README.md) (64).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -13,23 +13,28 @@ By area: [fleet](fleet/README.md) (164), [libvirt](libvirt/README.md) (75), [own
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
+- [Thin memory is counted but not reserved, and is charged to the agent](transfer/thin-memory-is-not-reserved.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): partly fixed.
+- [A silent destination passed for one that had the domain](fleet/silence-passed-for-a-completed-postcopy.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
 - [A late order of postcopy reached the domain's next move](libvirt/late-order-reaches-the-next-move.md): partly fixed.
+- [A name with two addresses failed a move](libvirt/names-with-two-addresses-failed-a-move.md): partly fixed.
 - [A paused domain without a dirty log is refused](libvirt/paused-domain-needs-a-dirty-log.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [Over ssh, libvirt lost the reason for a refusal](libvirt/ssh-loses-the-reason.md): partly fixed.
 - [A thin domain swelled whenever QEMU read it](libvirt/thin-domain-swelled-when-qemu-read-it.md): partly fixed.
 - [The mark of another file refuses the only copy](ownership/another-files-mark-refuses.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](ownership/boot-below-a-snapshot.md): partly fixed.
+- [A boot on the RBD image below an overlay got in](ownership/boot-on-an-rbd-base.md): partly fixed.
 - [A resume that fails once lets a boot in, and the VM runs twice](ownership/failed-resume-lets-a-boot-in.md): partly fixed.
 - [A suspend, a plug or a move froze a guest while Ceph hung](ownership/guest-waits-for-a-hung-ceph.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](ownership/half-a-mark.md): partly fixed.
 - [A host boots a VM though another would have said that it runs](ownership/host-has-no-lead.md): partly fixed.
 - [A state that the mark no longer names runs](ownership/mark-forgets-a-state.md): partly fixed.
+- [A departure by QEMU's own migration left no record](ownership/qemus-departure-left-no-record.md): partly fixed.
 - [QEMU's own stream makes a stale copy fresh](ownership/qemus-stream-makes-a-copy-fresh.md): partly fixed.
 - [The records of departures missed what the last release had done](ownership/records-missed-the-last-releases-moves.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
@@ -50,6 +55,7 @@ By area: [fleet](fleet/README.md) (164), [libvirt](libvirt/README.md) (75), [own
 - [No alert fired for a lost VM whose source said `unknown`](reporting/no-alert-for-an-unknown-ending.md): partly fixed.
 - [An agent that starts without a move's record forgets its ending](reporting/start-without-a-record-forgets-an-ending.md): partly fixed.
 - [An order said "stays at the source" of a domain that moved or was lost](reporting/unanswered-libvirtd-meant-no.md): partly fixed.
+- [A refused boot wrote the file that the source was still sending](security/a-refused-boot-wrote-a-file-in-use.md): partly fixed.
 - [A VMM that kept its memory's file busy as it attached froze the agent](security/attaching-vmm-froze-the-agent.md): partly fixed.
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [A hostile host can put off another's reboot](security/hostile-host-puts-off-a-reboot.md): partly fixed.

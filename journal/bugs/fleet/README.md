@@ -8,6 +8,7 @@
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A port is bound back to the old host just after `mend-record` has run](port-rebound-after-the-repair.md) | partly fixed |
+| [A silent destination passed for one that had the domain](silence-passed-for-a-completed-postcopy.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |

@@ -5,6 +5,7 @@
 | bug | state |
 | --- | --- |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
+| [A name with two addresses failed a move](names-with-two-addresses-failed-a-move.md) | partly fixed |
 | [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [Over ssh, libvirt lost the reason for a refusal](ssh-loses-the-reason.md) | partly fixed |
@@ -13,6 +14,7 @@
 | [`abandon` at the destination destroyed both copies of a domain that only waited for libvirt](abandon-lost-an-unclaimed-domain.md) | fixed |
 | [`pageferry migrate` said that an abandoned domain had moved](abandoned-domain-said-to-have-moved.md) | fixed |
 | [An abort that crossed the offer of a paused domain lost it](abort-crossed-the-offer.md) | fixed |
+| [An abort of a parallel move hung or crashed QEMU under the agents' key](abort-of-a-parallel-move-hung-under-the-key.md) | fixed |
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [The packaged move of a busy domain never ended](busy-domain-stayed-in-precopy.md) | fixed |

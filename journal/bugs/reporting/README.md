@@ -7,6 +7,7 @@
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
 | [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | partly fixed |
 | [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | partly fixed |
+| [An audit of over ten seconds spoiled `explain` on both hosts](a-long-audit-spoiled-explain.md) | fixed |
 | [`abandon` was accepted, and the move still waited for it](abandon-raced-the-attempts-record.md) | fixed |
 | [After a restart, an order was judged only when somebody next asked](adopted-order-was-judged-late.md) | fixed |
 | [The advice on too few huge pages named the wrong cause](advice-on-huge-pages-named-the-wrong-pool.md) | fixed |
@@ -68,6 +69,7 @@
 | [`status VM` is refused once a VM that stayed has exited](status-of-a-name-is-refused.md) | fixed |
 | [Status gave a pace and a time left that it could not know](status-promised-an-end.md) | fixed |
 | [A VMM's text was read as an ending](text-of-a-vmm-read-as-an-ending.md) | fixed |
+| [The audit vouched for what it had not read](the-audit-vouched-for-what-it-had-not-read.md) | fixed |
 | [A destination's time in postcopy was negative](time-in-postcopy-was-negative.md) | fixed |
 | [The time left jumps after a restart of the agent](time-left-jumps-after-a-restart.md) | fixed |
 | [The command exited with 0 when its output could not be written](unwritten-output.md) | fixed |

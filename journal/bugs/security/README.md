@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [A refused boot wrote the file that the source was still sending](a-refused-boot-wrote-a-file-in-use.md) | partly fixed |
 | [A VMM that kept its memory's file busy as it attached froze the agent](attaching-vmm-froze-the-agent.md) | partly fixed |
 | [A VMM that punched holes in its ledger delayed the faults of other VMs](holes-in-a-ledger-delay-others.md) | partly fixed |
 | [A hostile host can put off another's reboot](hostile-host-puts-off-a-reboot.md) | partly fixed |

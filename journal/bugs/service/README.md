@@ -34,10 +34,14 @@
 | [A VM was sent to a host that was shutting down, and died with it](move-begins-during-a-shutdown.md) | fixed |
 | [A name server that did not answer kept an agent from stopping](name-server-held-a-restart-up.md) | fixed |
 | [A restart with a new `link.listen` can find its port still in use](new-address-is-still-in-use.md) | fixed |
+| [A VM could not come back while its old host audited it](no-move-back-during-the-audit.md) | fixed |
 | [`pageferry migrate` named a host to which the domain had not gone](order-named-the-wrong-host.md) | fixed |
 | [Orders that came together passed the limit of 32 moves](orders-together-passed-the-limit.md) | fixed |
+| [The upgrade of a planner stopped at dpkg's question](planner-upgrade-stopped-at-a-question.md) | fixed |
 | [A manager was told REFUSED, and the same order then began](refused-order-began.md) | fixed |
+| [A reload passed settings with which the agent could not start](reload-passed-a-port-that-was-taken.md) | fixed |
 | [An `uncordon` whose answer was lost ended another operator's later cordon](retried-order-obeyed-twice.md) | fixed |
+| [A rollback kept the newer move-domain, which destroyed a paused domain](rollback-kept-the-newer-move-domain.md) | fixed |
 | [A move just after a cancel launched a second QEMU beside the first](second-launch-beside-the-first.md) | fixed |
 | [A second order said that a domain runs on at the source, while it ran elsewhere](second-order-after-unknown.md) | fixed |
 | [Two agents could share a `state_dir`](shared-state-dir.md) | fixed |

@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [Thin memory is counted but not reserved, and is charged to the agent](thin-memory-is-not-reserved.md) | open |
 | [Four moves on two cores lost lanes for minutes, on a crowded machine](two-cores-on-a-crowded-machine.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
@@ -48,6 +49,7 @@
 | [The link's rate stayed low for as long as faults filled it](rate-stays-low-while-faults-fill-it.md) | fixed |
 | [An agent with cores of its own spun for ever when its lanes connected again](realtime-lanes-spun-in-openssl.md) | fixed |
 | [A downtime that QEMU had refused counted for pageferry](refused-downtime-counted.md) | fixed |
+| [A restarted destination gave one VM's room to another](restart-forgot-promised-room.md) | fixed |
 | [A restart lifted an operator's cap on a managed move](restart-lifted-an-operators-cap.md) | fixed |
 | [After a restart of the source's agent, `retry` took a poorer CPU](retry-compared-no-machines.md) | fixed |
 | [A VM was handed to a tmpfs that had no room for it](room-counted-for-each-region.md) | fixed |
@@ -63,4 +65,6 @@
 | [A starved source took the link for slower than it is](starved-source-underrates-the-link.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
+| [A thin VM took up to 512 times the room that it was admitted for](thin-vm-swelled-on-huge-tmpfs.md) | fixed |
 | [In a drain, moves that had waited for their turn used three lanes of eight](waiting-moves-kept-three-lanes.md) | fixed |
+| [Zeros filled a thin VM's holes, and the full tmpfs was taken for the loss of its memory](zeros-filled-a-thin-vm.md) | fixed |
