@@ -59,6 +59,8 @@ Someone who wrote none of them read every change to an existing test since 29cd5
 | test_room.py | **Four tests were lost,** when new ones were written over their file. They are back, unchanged, in test_room_counted_once.py | No |
 | test_libvirt_fence_streams.py | As strict. It forgets a departure so that the boot guard admits the twin, and the fence must still refuse the resume | No |
 | test_stored_ownership.py | As strict, but for the time in one entry, which a boot renews by design. That entry must still be there, and stale | No |
+| test_missed_writes.py | Stricter. An agent that takes over must now say clean or stale, where it said unknown. test_named_files.py still has an audit that is unknown | No |
+| test_qemu_huge_tmpfs.py | **Looser, and left so.** It excuses as much growth as khugepaged collapses on the whole host, and waits for that count. So other tests can excuse a real filling of holes | No, but it can pass by chance |
 | All others | As strict or stricter. They follow a change of the product or of the last release. test_drain_after_qemus_postcopy.py has a smaller guest for the same loss, and now demands `unknown` | Not more than before |
 
 ## What is left
