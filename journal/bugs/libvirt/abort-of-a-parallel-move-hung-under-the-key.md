@@ -8,15 +8,16 @@ Found by an independent test. Of 644 early aborts of QEMU 10's own `--parallel` 
 1. The main thread was in `gnutls_bye()` on the same session, and held the big lock. By QEMU's source, two threads that fail in one session set the same error, which is the assertion that ended the domain.
 2. The migration thread waited for that channel. A cancel shuts only the main one. This happens without TLS too, but rarely.
 
-**Fix.** The adapter stands in for `gnutls_bye()`, and leaves it out unless the migration has completed. On `cancelling` or `failed` under our key, the proxy gives `yank`, which shuts every channel.
+**Fix.** The adapter stands in for `gnutls_bye()`, and leaves it out unless the migration has completed. If a cancel under our key lasts 1 s, the proxy gives `yank`, which shuts every channel.
 
 | option | verdict |
 | --- | --- |
 | Turn `multifd` off under a key | One core would encrypt everything, and a destination of the last release would still await the channels |
 | Only leave the goodbye out | Tried first. It still hung in 3 of 3 runs, by the second cause |
 | Only `yank` | It races with the goodbye, and makes both threads fail at once |
+| `yank` at once | It hung for good in about 1 of 30 crowded runs. A thread that is busy when another channel fails exits without waking the migration. After 1 s each is idle or blocked. A reset from the network can still meet that race, as it can without pageferry |
 | Never say goodbye | QEMU 10's destination takes a session that just breaks for an error |
 
-**Cost.** None on the path of memory.
+**Cost.** None on the path of memory. Such an abort takes 1 s.
 
-**Test.** `tests/libvirt/test_libvirt_parallel_aborts.py` stops the destination until both channels are full.
+**Test.** `tests/libvirt/test_libvirt_parallel_aborts.py` stops the destination until both channels are full. `StreamKey.ParallelChannelsAreShutOnlyIfACancelLasts` has the order.

@@ -34,7 +34,7 @@ class MoveKey {
   // Takes QEMU's reply to a command that has id().
   void handle_reply(const Json& reply);
   // Returns when to call it again.
-  Instant handle_time();
+  virtual Instant handle_time();
 
  protected:
   MoveKey(Domain& domain, KeyUse use) : domain_(domain), use_(use) {}

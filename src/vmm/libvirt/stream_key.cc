@@ -3,6 +3,10 @@
 namespace pageferry::libvirt {
 namespace {
 
+// By then each of a cancelled migration's channels is idle or blocked. A thread that is still busy
+// when another channel fails exits without waking QEMU's migration, which then waits for ever.
+constexpr Duration kTimeToCancel = 1s;
+
 Json set_capability(const char* name, bool state) {
   const Json entry = {{"capability", name}, {"state", state}};
   return {{"execute", "migrate-set-capabilities"},
@@ -34,11 +38,19 @@ void StreamKey::end() {
 // others. Under TLS their sockets are often full, and a destination that has exited may leave them
 // so for minutes. `yank` shuts them all.
 void StreamKey::handle_status(const std::string& status) {
-  if (!is_loaded() || is_destination() || !preferences_.is_parallel()) return;
-  if (status != "cancelling" && status != "failed") return;
-  const Json instances = Json::array({{{"type", "migration"}}});
-  give_qemu({.command = {{"execute", "yank"}, {"arguments", {{"instances", instances}}}},
-             .if_refused = [](const std::string&) {}});  // It has ended by itself.
+  if (status.empty()) return;
+  const bool may_hang = status == "cancelling" && is_loaded() && preferences_.is_parallel();
+  yank_at_ = may_hang ? domain_.now() + kTimeToCancel : kNever;
+}
+
+Instant StreamKey::handle_time() {
+  if (domain_.now() >= yank_at_) {
+    yank_at_ = kNever;
+    const Json instances = Json::array({{{"type", "migration"}}});
+    give_qemu({.command = {{"execute", "yank"}, {"arguments", {{"instances", instances}}}},
+               .if_refused = [](const std::string&) {}});  // It has ended by itself.
+  }
+  return std::min(yank_at_, MoveKey::handle_time());
 }
 
 void StreamKey::hide_in(Json& parameters) const {

@@ -24,6 +24,8 @@ class StreamKey final : public MoveKey {
   void end();
   // Takes each status that QEMU's own migration goes into.
   void handle_status(const std::string& status);
+  // Returns when to call it again.
+  Instant handle_time() override;
 
   // Whether the move goes without the postcopy that libvirt has permitted.
   bool lacks_postcopy() const { return is_loaded() && key_.lacks_postcopy; }
@@ -36,6 +38,7 @@ class StreamKey final : public MoveKey {
   void handle_loaded() override;
 
   const Preferences& preferences_;
+  Instant yank_at_ = kNever;
 };
 
 }  // namespace pageferry::libvirt

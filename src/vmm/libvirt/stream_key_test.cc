@@ -103,6 +103,23 @@ TEST(StreamKey, AKeyThatComesAfterACancelStartsNothing) {
   EXPECT_THAT(source.to_qemu, Not(Contains("migrate")));
 }
 
+TEST(StreamKey, ParallelChannelsAreShutOnlyIfACancelLasts) {
+  for (const bool lasts : {false, true}) {
+    End source(false, {"multifd"});
+    source.migrate();
+    source.agent_gives(Key{"/folder"});
+    for (int step = 0; step < 2; ++step) source.qemu_answers();
+    auto qemu_says = [&](const char* status) {
+      source.qemu_sends({{"event", "MIGRATION"}, {"data", {{"status", status}}}});
+    };
+    qemu_says("cancelling");
+    EXPECT_THAT(source.to_qemu, Not(Contains("yank")));
+    if (!lasts) qemu_says("cancelled");
+    source.wait(1min);
+    EXPECT_EQ(std::ranges::count(source.to_qemu, "yank"), lasts ? 1 : 0);
+  }
+}
+
 TEST(StreamKey, NoKeyIsAskedForADomainThatQemuMightHarm) {
   End source(false, {});
   source.hazards = fail("its controller is busy");
