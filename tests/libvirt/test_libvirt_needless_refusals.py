@@ -37,7 +37,7 @@ def test_a_domain_that_has_filled_its_video_memory_moves(cloud, hosts):
     alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
     move = Move(domain, alpha, beta, "--p2p")
     has_moved = move.process.wait() == 0
-    assert has_moved or "state exceeds" in move.said()
+    assert has_moved or "state exceeds" in alpha.agent.wait("db1").reason
     with the_known_issue():
         assert has_moved
 

@@ -4,7 +4,7 @@
 
 Found by an independent test.
 
-**How it shows.** A guest has written 80 MiB to libvirt's default QXL card, or as much to a large VGA card. Its verdict is `pageferry`, but the move fails in the pause with "the VM's state exceeds 64.0 MiB", and the domain stays. Without pageferry it moves.
+**How it shows.** A guest has written 80 MiB to libvirt's default QXL card, or as much to a large VGA card. Its verdict is `pageferry`, but the move fails in the pause with "the VM's state exceeds 64.0 MiB", and the domain stays. virsh may show only that the destination's QEMU has exited. Without pageferry it moves.
 
 **Cause.** RAM that is no memory backend travels as device state, which is limited. Only `Machine::save` measures it, when it is too late to leave the move to QEMU.
 
