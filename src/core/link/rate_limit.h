@@ -25,8 +25,10 @@ class RateLimit {
   void handle_sent(uint64_t bytes, Instant now) {
     if (!rate_) return;
     Duration time = rate_->time_for(bytes);
-    Duration most = std::max(kLongestDebt, rate_->time_for(2 * kChunkBytes));
-    paid_until_ = std::min(std::max(paid_until_, now - time / 2) + time, now + most);
+    // A frame of bulk is always paid for in full, however long it is.
+    Duration most = std::max({kLongestDebt, rate_->time_for(2 * kChunkBytes), time});
+    Instant owed = std::max(paid_until_, now - time / 2) + time;
+    paid_until_ = std::max(paid_until_, std::min(owed, now + most));
   }
 
  private:
