@@ -33,8 +33,9 @@ enum class WaitReason : uint8_t {
   kGrant,
   kTurn,
   kZeroing,
+  kInLine,
 };
-inline constexpr size_t kWaitReasons = std::to_underlying(WaitReason::kZeroing) + 1;
+inline constexpr size_t kWaitReasons = std::to_underlying(WaitReason::kInLine) + 1;
 
 // Nothing to do until this time, unless woken or a frame arrives.
 struct Wait {

@@ -14,11 +14,11 @@ Duration extrapolate(Duration spent, double done, double left) {
 }
 
 // Progress allows for the passes to come, and moves on smoothly from one to the next.
-std::optional<Duration> in_precopy(const Summary& summary, Instant now) {
+std::optional<Duration> in_precopy(const Summary& summary, Duration spent) {
   double progress = summary.progress.millionths / 1e6;
   if (progress < kLeastProgress) return {};
   const Record& record = summary.record;
-  Duration left = extrapolate(now - record.started, progress, 1 - progress);
+  Duration left = extrapolate(spent, progress, 1 - progress);
   // The first pass takes all memory, and so says nothing of postcopy.
   bool has_forecast = record.passes > 1 && is_plausible(Instant(record.postcopy_forecast));
   if (!has_forecast) return left;
@@ -28,17 +28,25 @@ std::optional<Duration> in_precopy(const Summary& summary, Instant now) {
 }  // namespace
 
 std::optional<Duration> TimeLeft::guess(const Summary& summary, Instant now) {
+  if (!summary.turn_awaited.empty() && summary.transferred_bytes == 0) in_line_until_ = now;
   if (has_ended(summary.record.stage) || summary.is_held_back || !summary.waiting_for.empty() ||
       !summary.turn_awaited.empty())
     return {};
-  std::optional<Duration> left =
-      summary.record.paused == kNever ? in_precopy(summary, now) : in_postcopy(summary, now);
+  std::optional<Duration> left = summary.record.paused == kNever
+                                     ? in_precopy(summary, time_at_work(summary, now))
+                                     : in_postcopy(summary, now);
   if (!left) return shown_;
   const Duration clock = now.time_since_epoch(), last = guess_less_clock_;
   // A VMM can write anything there.
   shown_ = last != 0s && last >= -clock ? std::min(*left - clock, last) + clock : *left;
   guess_less_clock_ = *shown_ - clock;
   return shown_;
+}
+
+// Only a source counts its waits. A destination knows when it last saw the migration in line.
+Duration TimeLeft::time_at_work(const Summary& summary, Instant now) const {
+  Instant began = std::max(summary.record.started + summary.turn_wait, in_line_until_);
+  return std::max<Duration>(now - began, 0s);
 }
 
 // Memory is settled faster than it is sent, so its own pace counts as soon as that is known.
@@ -49,7 +57,7 @@ std::optional<Duration> TimeLeft::in_postcopy(const Summary& summary, Instant no
   bool has_pace = remaining < since_->remaining_bytes;
   uint64_t done = has_pace ? since_->remaining_bytes - remaining : summary.transferred_bytes;
   if (done == 0) return {};
-  return extrapolate(now - (has_pace ? since_->time : summary.record.started),
+  return extrapolate(has_pace ? now - since_->time : time_at_work(summary, now),
                      static_cast<double>(done), static_cast<double>(remaining));
 }
 

@@ -24,7 +24,9 @@ class TimeLeft {
   };
 
   std::optional<Duration> in_postcopy(const Summary& summary, Instant now);
+  Duration time_at_work(const Summary& summary, Instant now) const;
 
+  Instant in_line_until_;
   std::optional<Sample> since_;  // The first of postcopy.
   std::optional<Duration> shown_;
   Duration& guess_less_clock_;

@@ -40,6 +40,18 @@ TEST_F(TimeLeftTest, IsUnknownWhileTheMoveWaitsOrDoesNotConverge) {
   EXPECT_EQ(guess_at(12s, 0.8, 0), -1);
 }
 
+TEST_F(TimeLeftTest, LeavesOutTheWaitThatASourceHasCounted) {
+  summary_.turn_wait = 100s;
+  EXPECT_NEAR(guess_at(101s, 0.5, 0), 1, 1e-6);
+}
+
+TEST_F(TimeLeftTest, LeavesOutTheWaitThatADestinationHasSeen) {
+  summary_.turn_awaited = "its turn";
+  EXPECT_EQ(guess_at(100s, 0, kGiB), -1);
+  summary_.turn_awaited.clear();
+  EXPECT_NEAR(guess_at(101s, 0.5, 0), 1, 1e-6);
+}
+
 TEST_F(TimeLeftTest, GoesByThePaceOfPostcopy) {
   summary_.record.paused = summary_.record.handed_over = Instant(10s);
   summary_.transferred_bytes = 10 * kGiB;
