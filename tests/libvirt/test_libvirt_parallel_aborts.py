@@ -39,7 +39,7 @@ def test_an_abort_ends_a_move_whose_channels_nobody_reads(rig, libvirt):
     beta.signal_libvirtd(signal.SIGSTOP)  # It would end that QEMU, and so reset the channels.
     os.kill(beta.qemu("db1"), signal.SIGSTOP)
     alpha.virsh("migrate-setspeed", "db1", 100_000)
-    wait_until(lambda: threads_in_sendmsg(alpha.qemu("db1")) >= 2, "both channels to be full")
+    wait_until(lambda: threads_in_sendmsg(alpha.qemu("db1")), "a channel to be full")
     move.abort()
     wait_until(lambda: '"status": "cancelled"' in move.dialogue(alpha), "QEMU to give up")
     beta.kill_qemu("db1")

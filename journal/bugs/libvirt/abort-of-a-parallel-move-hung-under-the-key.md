@@ -20,4 +20,4 @@ Found by an independent test. Of 644 early aborts of QEMU 10's own `--parallel` 
 
 **Cost.** None on the path of memory. Such an abort takes 1 s.
 
-**Test.** `tests/libvirt/test_libvirt_parallel_aborts.py` stops the destination until both channels are full. `StreamKey.ParallelChannelsAreShutOnlyIfACancelLasts` has the order.
+**Test.** `tests/libvirt/test_libvirt_parallel_aborts.py` stops the destination until a channel is full. `StreamKey.ParallelChannelsAreShutOnlyIfACancelLasts` has the order.
