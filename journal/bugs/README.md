@@ -3,18 +3,28 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (165), [libvirt](libvirt/README.md) (77), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (73), [security](security/README.md) (32), [service](service/README.md) (55), [tests](tests/README.md) (30), [transfer](transfer/README.md) (64).
+By area: [fleet](fleet/README.md) (166), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (70).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
 
+- [The guide to OpenStack changes nothing in a configuration from b1b81e6d](fleet/guide-edits-nothing-on-an-upgraded-host.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](fleet/record-waits-for-abandon.md): open.
+- [`adopt` does not name a domain with a user of its own, which then stops moving](libvirt/adopt-misses-a-domains-own-user.md): open.
+- [A disk command and the handover of a paused domain wait for each other](libvirt/snapshot-and-handover-wait-for-each-other.md): open.
+- [A domain that uses its video memory no longer moves](libvirt/video-memory-stops-a-move.md): open.
 - [Without a fence, an operator's false word runs a stale copy](ownership/false-word-is-believed.md): open.
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
+- [A domain whose private memory was shared cannot move to a host of b1b81e6d](service/no-move-to-b1b81e6d-with-shared-memory.md): open.
+- [A restart of an agent whose disk hangs freezes its VMs in postcopy](service/restart-on-a-hung-disk.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
+- [A loan is forgotten when the urgent channel falls silent](transfer/loan-is-lost-with-its-lane.md): open.
+- [The 25th move to a host fails, and blames the network](transfer/long-line-of-moves-fails.md): open.
+- [Moves that wait for their turn keep 16 lanes each, which delays faults and starves a small agent](transfer/moves-in-line-keep-all-lanes.md): open.
 - [Thin memory is counted but not reserved, and is charged to the agent](transfer/thin-memory-is-not-reserved.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
+- [Zeroing 1 GiB pages for one VM stalls the faults of another](transfer/zeroing-stalls-another-vm.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): partly fixed.
@@ -60,6 +70,7 @@ By area: [fleet](fleet/README.md) (165), [libvirt](libvirt/README.md) (77), [own
 - [A VMM that punched holes in its ledger delayed the faults of other VMs](security/holes-in-a-ledger-delay-others.md): partly fixed.
 - [A hostile host can put off another's reboot](security/hostile-host-puts-off-a-reboot.md): partly fixed.
 - [Any local user could keep a host from being rebooted](security/local-user-blocks-a-reboot.md): partly fixed.
+- [A step of the upgrade from b1b81e6d stranded running domains](service/deleting-the-cleartext-files-too-early.md): partly fixed.
 - [The judges excused too much, and blamed wrongly](tests/judges-excused-too-much.md): partly fixed.
 - [No random check troubled the fence, restarted a VMM or powered a guest off](tests/random-checks-missed-the-worst-bugs.md): partly fixed.
 - [Tests asserted on measured time, memory or scheduling, and failed by chance](tests/tests-asserted-on-speed.md): partly fixed.

@@ -4,6 +4,7 @@
 
 | bug | state |
 | --- | --- |
+| [The guide to OpenStack changes nothing in a configuration from b1b81e6d](guide-edits-nothing-on-an-upgraded-host.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |

@@ -4,6 +4,9 @@
 
 | bug | state |
 | --- | --- |
+| [`adopt` does not name a domain with a user of its own, which then stops moving](adopt-misses-a-domains-own-user.md) | open |
+| [A disk command and the handover of a paused domain wait for each other](snapshot-and-handover-wait-for-each-other.md) | open |
+| [A domain that uses its video memory no longer moves](video-memory-stops-a-move.md) | open |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
 | [A name with two addresses failed a move](names-with-two-addresses-failed-a-move.md) | partly fixed |
 | [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |

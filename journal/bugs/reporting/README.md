@@ -24,6 +24,7 @@
 | [A domain that had just left was said to be back](departed-domain-was-said-to-be-back.md) | fixed |
 | [A lost domain was recorded as moved](destroyed-domain-was-called-moved.md) | fixed |
 | [A dry run promises a move that the waiting VMM refuses](dry-run-does-not-ask-the-waiting-vmm.md) | fixed |
+| [A dry run promised a move that its deadline failed](dry-run-ignored-the-deadline.md) | fixed |
 | [A dry run of a drain missed a VMM that was not attached](dry-run-misses-a-vmm.md) | fixed |
 | [A dry run says that a VM would move which is still paused](dry-run-of-a-paused-vm.md) | fixed |
 | [A VMM that was killed in precopy "ran on at the source"](dying-vmm-said-to-run-on.md) | fixed |
@@ -32,6 +33,7 @@
 | [`explain` advised options that a domain refuses](explain-advised-options-that-domains-refuse.md) | fixed |
 | [After a full disk, `explain` lacked its own half and said that nothing was missing](explain-after-a-full-disk.md) | fixed |
 | [`explain` blamed the destination for a stall at the source](explain-blames-the-wrong-host.md) | fixed |
+| [`explain` hid a wait in line, or blamed the cores for it](explain-hid-a-wait-in-line.md) | fixed |
 | [`explain` said that nothing was missing when a restart had lost its half](explain-hid-that-it-lacked-its-half.md) | fixed |
 | [A domain that QEMU's own postcopy had lost was said to run on](failed-postcopy-was-called-failed.md) | fixed |
 | [A `retry` that failed at once did not always say why](failed-retry-names-a-closed-lane.md) | fixed |
@@ -66,6 +68,7 @@
 | [In a shutdown, a source called a move failed that then completed](shutdown-failed-a-running-move.md) | fixed |
 | [A stale move hid the VM's latest, and could be taken over beside it](stale-move-hid-the-latest.md) | fixed |
 | [A managed move whose VMM was only stalled was said to have ended](stalled-vmm-said-to-have-ended.md) | fixed |
+| [Status was false for a move that waited its turn](status-of-a-move-in-line.md) | fixed |
 | [`status VM` is refused once a VM that stayed has exited](status-of-a-name-is-refused.md) | fixed |
 | [Status gave a pace and a time left that it could not know](status-promised-an-end.md) | fixed |
 | [A VMM's text was read as an ending](text-of-a-vmm-read-as-an-ending.md) | fixed |

@@ -4,6 +4,9 @@
 
 | bug | state |
 | --- | --- |
+| [A domain whose private memory was shared cannot move to a host of b1b81e6d](no-move-to-b1b81e6d-with-shared-memory.md) | open |
+| [A restart of an agent whose disk hangs freezes its VMs in postcopy](restart-on-a-hung-disk.md) | open |
+| [A step of the upgrade from b1b81e6d stranded running domains](deleting-the-cleartext-files-too-early.md) | partly fixed |
 | [`adopt`, and removing the package, destroyed a site's own wrapper for QEMU](adopt-destroyed-a-sites-wrapper.md) | fixed |
 | [An adopted host refused a QEMU that libvirt had not started](adopted-host-refused-a-scripts-qemu.md) | fixed |
 | [`adopt` ended migrations, and left two things undone](adopting-a-host-in-use.md) | fixed |

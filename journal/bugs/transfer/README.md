@@ -4,8 +4,12 @@
 
 | bug | state |
 | --- | --- |
+| [A loan is forgotten when the urgent channel falls silent](loan-is-lost-with-its-lane.md) | open |
+| [The 25th move to a host fails, and blames the network](long-line-of-moves-fails.md) | open |
+| [Moves that wait for their turn keep 16 lanes each, which delays faults and starves a small agent](moves-in-line-keep-all-lanes.md) | open |
 | [Thin memory is counted but not reserved, and is charged to the agent](thin-memory-is-not-reserved.md) | open |
 | [Four moves on two cores lost lanes for minutes, on a crowded machine](two-cores-on-a-crowded-machine.md) | open |
+| [Zeroing 1 GiB pages for one VM stalls the faults of another](zeroing-stalls-another-vm.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
@@ -20,6 +24,7 @@
 | [A host that refused a page of a memfd killed the VMM, or had stale bytes delivered](a-refused-page-of-a-memfd.md) | fixed |
 | [A stray boot in precopy barred the orders that would have saved the VM](boot-in-precopy-bars-every-order.md) | fixed |
 | [A fault found more bulk ahead of it than the bound](bulk-ahead-of-a-fault.md) | fixed |
+| [A cap on postcopy let a VM without a dirty log into postcopy](cap-let-comparing-into-postcopy.md) | fixed |
 | [A cap on postcopy let a VM pause with all its memory still to send](cap-missed-what-was-put-back.md) | fixed |
 | [`--check-config` passed files with which the agent could not start](check-config-passed-bad-files.md) | fixed |
 | [`pageferry check` said "ready" of files with which the agent cannot start](check-passed-what-cannot-start.md) | fixed |
@@ -38,6 +43,7 @@
 | [Lines of a description were not compared](lines-of-a-description-not-compared.md) | fixed |
 | [One fault of its load left a paused VM behind another's storm](load-that-faults-starves-the-pause.md) | fixed |
 | [Postcopy sent the same chunks for ever on a long path](long-path-sends-for-ever.md) | fixed |
+| [A low cap on the rate was exceeded up to twice](low-cap-was-doubled.md) | fixed |
 | [A write that tracking missed was silent](missed-write-was-silent.md) | fixed |
 | [Each new downtime woke the source of a move that had ended](new-downtime-woke-an-ended-move.md) | fixed |
 | [Every pass but the first said that nothing was left of it](nothing-left-in-a-later-pass.md) | fixed |
