@@ -14,7 +14,7 @@ Found by a review. After [QEMU's own postcopy](qemus-postcopy-completes-without-
 | Tell a refused connection from a timeout | An agent that has died refuses too, and a plain host may drop packets |
 | libvirt's word, as without pageferry | Chosen. A move with no address, as by a Unix socket, ends so too |
 
-**The same mistake elsewhere.** If libvirt's folder could not be read, the agent listed no domains, and dropped what their QEMUs told. It now goes by the last list. The search for other writers of guest memory said "none" when it could not list `/proc`, open a process's maps or start a thread. The move now compares instead. A process that is hidden or stuck is still left to the audit: otherwise any tenant could take the dirty log from all others.
+**The same mistake elsewhere.** If libvirt's folder could not be read, the agent listed no domains, and dropped what their QEMUs told. It now goes by the last list. The search for other writers of guest memory said "none" when it could not list `/proc`, open a process's maps or start a thread. The move now compares instead. A process that is hidden, as all are under AppArmor, or stuck is still left to the audit: otherwise any tenant could take the dirty log from all others.
 
 **Cost.** One more call for a move by QEMU without a key. A sound postcopy is `unknown` if the destination's agent stays away for those 30 s, or if its host has given pageferry up since the source's agent last gave it a key.
 

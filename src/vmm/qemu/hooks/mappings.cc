@@ -62,7 +62,9 @@ Result<std::vector<fs::path>> other_processes(const std::set<pid_t>& excused) {
         !excused.contains(std::stoi(pid)))
       processes.push_back(entry->path());
   }
-  if (error) return fail("listing /proc: {}", error.message());
+  // AppArmor hides all other processes from a confined QEMU.
+  if (error && error != std::errc::permission_denied)
+    return fail("listing /proc: {}", error.message());
   return processes;
 }
 
