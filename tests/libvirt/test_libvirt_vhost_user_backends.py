@@ -133,15 +133,17 @@ def test_a_disk_that_connects_in_the_pause_starts_only_with_the_guest(newer_clou
     wait_until(there.has_started, "the rings to start again")
 
 
-def test_a_domain_moves_only_onto_a_disk_of_its_own_size(rig, backends):
+def test_a_domain_moves_onto_a_disk_that_has_grown_and_onto_no_smaller_one(rig, backends):
     alpha, beta = hosts = (cloud := Cloud(rig)).hosts("alpha", "beta")
     size = 3 << 40  # Its sectors take more than 32 bits.
-    _, there = backends(hosts, size)
+    here, there = backends(hosts, size)
     domain = halted(cloud, alpha, DISK)
-    for there.size in 1 << 40, size + MiB:
+    for there.size in 1 << 40, size - MiB:
         assert f"is {size} at the source, and {there.size} at" in Move(domain, alpha, beta).fail()
     there.size = size
     moved(domain, alpha, beta).by_pageferry()
+    here.size = size + MiB
+    moved(domain, beta, alpha).by_pageferry()
 
 
 def test_a_slow_disk_fails_the_move_in_time_and_fires_no_watchdog(rig, backends):

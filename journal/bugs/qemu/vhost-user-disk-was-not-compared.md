@@ -1,13 +1,15 @@
 # A domain was moved onto a vhost-user disk of another size
 
-**Fixed.** Cost: a domain stays if its volume has grown and its backend has not told QEMU, until the domain is restarted.
+**Fixed.** It has no cost.
 
 **How it showed.** In an independent test the destination's backend served an empty image of 1 MiB for one of 16 MiB. The move succeeded.
 
 **Cause.** The survey of disks listed QEMU's block backends, and such a disk has none.
 
-**Fix.** The survey also lists each `vhost-user-blk`, with the capacity from its configuration. The sizes must be equal. A raw disk may be larger at the destination, but it has an identity to go by, and here the size is all that there is. The traits have no new field, so an older host takes part or passes them over.
+**Fix.** The survey also lists each `vhost-user-blk`, with the capacity from its configuration. Like any raw disk, it may be larger at the destination, and not smaller. The traits have no new field, so an older host takes part or passes them over.
 
-**Unseen.** Another disk of the same size: see [the comparison](../../decisions/comparing-disks.md). Only a request on the guest's own rings could read the disk or its serial number.
+**A wrong guess.** The sizes had to be equal at first, since the size is all that there is to compare. Another independent test grew a volume under qemu-storage-daemon 7.2, which does not tell QEMU. The destination saw the new size, and the domain could never move.
 
-**Test.** `test_a_domain_moves_only_onto_a_disk_of_its_own_size` in `tests/libvirt/test_libvirt_vhost_user_backends.py`.
+**Unseen.** Another disk that is no smaller: see [the comparison](../../decisions/comparing-disks.md). Only a request on the guest's own rings could read the disk or its serial number.
+
+**Test.** `test_a_domain_moves_onto_a_disk_that_has_grown_and_onto_no_smaller_one` in `tests/libvirt/test_libvirt_vhost_user_backends.py`.

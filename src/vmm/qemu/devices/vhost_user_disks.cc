@@ -83,7 +83,8 @@ Result<> VhostUserDisks::check_drained() const {
       "are not logged. Resume it first");
 }
 
-// The configuration of virtio-blk begins with the number of sectors.
+// The configuration of virtio-blk begins with the number of sectors. A backend need not tell QEMU
+// that its volume has grown, so a destination may find more there, as on any raw disk.
 Traits::Disks VhostUserDisks::describe() const {
   constexpr uint64_t kSectorBytes = 512;
   Traits::Disks disks;
@@ -93,6 +94,7 @@ Traits::Disks VhostUserDisks::describe() const {
     if (address == nullptr) continue;
     const uint64_t sectors = uint64_t{read_config_(disk, 4)} << 32 | read_config_(disk, 0);
     disks[address.get()] = {.bytes = sectors * kSectorBytes,
+                            .is_raw = true,
                             .images = {{.name = fmt::format("on vhost-user at {}", address.get()),
                                         .is_writable = true}}};
   }
