@@ -12,6 +12,7 @@ from rig import procfs, wait_until
 from rig.units import MiB
 from support.counting import Counting
 from support.images import drive, finish, holds_the_write, image, in_precopy
+from support.known import known_issue, the_known_issue
 from support.shims import preloading
 
 pytestmark = pytest.mark.heavy
@@ -100,6 +101,44 @@ def test_a_store_into_a_page_of_a_base_that_was_dirty_already_is_seen(rig, a, b,
         a.migrate("db1", b)
     assert a.wait("db1").outcome == "failed"
     leaving.await_counting()
+
+
+def on_another_users_base(rig, a, b, folder):
+    """Returns both QEMUs, which get no lease on their bases, and the destination's base."""
+    (base := folder / "base").write_bytes(b"\x5A" * (16 * MiB))
+    own, top = shutil.copy(base, folder / "own"), image(rig, "-b", base, "-Fraw")
+    for host, file in (a, base), (b, own):
+        os.chown(file, 12345, 12345)
+        holding = preloading(rig, "hold_reading_of_bases.c", HOLD_WHILE=rig.directory / "slow")
+        host.wrapper = ["setpriv", "--bounding-set=-lease", *holding]
+    on_own = drive(f"{top},backing.driver=raw,backing.file.filename={own}")
+    return Counting(rig, a, QEMU, *drive(top)), Counting(rig, b, QEMU, *on_own, incoming=True), own
+
+
+@pytest.mark.parametrize("folder", ["on tmpfs"], indirect=True)
+def test_another_users_base_is_not_read_again_in_the_pause(rig, a, b, folder):
+    leaving, arriving, _ = on_another_users_base(rig, a, b, folder)
+    in_precopy(a, b)
+    wait_until(lambda: not is_reading(leaving) and not is_reading(arriving), "the bases to be read")
+    (rig.directory / "slow").touch()
+    a.switch_over("db1")
+    assert finish(a, b) == "completed" and holds_the_write(arriving)
+
+
+@known_issue("a store into another user's base on tmpfs is not seen while that stays mapped")
+@pytest.mark.parametrize("folder", ["on tmpfs"], indirect=True)
+def test_a_store_into_another_users_base_is_seen(rig, a, b, folder):
+    _, arriving, own = on_another_users_base(rig, a, b, folder)
+    with open(own, "r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    mapping[100 << 10] = 0x5A
+    in_precopy(a, b)
+    wait_until(lambda: not is_reading(arriving), "the base to be read")
+    mapping[100 << 10] = 1
+    a.switch_over("db1")
+    outcome = finish(a, b)
+    with the_known_issue():
+        assert outcome == "failed"
 
 
 def test_an_ejected_image_is_closed_before_all_of_it_has_been_read(rig, a):

@@ -1,6 +1,6 @@
 # A base that was written by AIO or a mapping passed for touched
 
-**Fixed.** Cost: a base that somebody opens for writing during a move is read again, even if it was only touched. The move fails, and the VM stays, if its pause comes more than a second before the end of that reading.
+**Partly fixed.** A store into a base on tmpfs that QEMU's user does not own stays unseen while the writer keeps its mapping. Cost: a base that somebody opens for writing during a move is read again, even if it was only touched. The move fails, and the VM stays, if its pause comes more than a second before the end of that reading.
 
 **How it showed.** All data of the destination's own base was overwritten in precopy with `qemu-io -i native`, and the file got a `chmod`. The move completed, and the guest read the other data.
 
@@ -18,6 +18,8 @@
 
 **A store into a page that is dirty already** changes no time. A review proposed to refuse any base that somebody has open for writing. That would strand VMs for a holder that writes nothing, and a trial of twelve cases showed that it is not needed on ext4: the reading has `O_DIRECT`, which writes dirty pages back, so the next store faults and changes the time. All six cases on tmpfs moved onto other data, since tmpfs writes nothing back.
 
-So each reading now begins with `fdatasync`, for the file systems without `O_DIRECT`. A base on tmpfs is read anew for each move, and once more for the pause if QEMU gets no lease on it. If that takes over a second, the VM stays.
+So each reading now begins with `fdatasync`, for the file systems without `O_DIRECT`. A base on tmpfs is read anew for each move, and once more for the pause if the kernel says that somebody has it open for writing. If that takes over a second, the VM stays.
+
+**A cure that stopped plain use.** At first every failure to get the lease counted as a writer. But only a file's owner may ask for one. In an independent test an ISO of 4.5 GB on tmpfs, which root owned and nobody wrote, failed each move at its pause. A smaller one lengthened each pause by its reading. Now only `EAGAIN` counts. For another user's file nothing is left but the event of the writer's close. A reading before the pause would miss the stores after it, and QEMU may not read other users' `/proc/PID/maps`.
 
 **Tests.** `tests/qemu/test_changed_bases.py`.

@@ -64,12 +64,16 @@ Fd open_again(const Fd& file) {
   return Fd(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
 }
 
+enum class Writers { kNone, kSome, kUnknown };
+
 // The kernel grants a read lease only if nobody has the file open or mapped for writing, and only
 // to its owner. The lease ends with the descriptor. Until then a writer's open() sends a signal.
-bool may_have_a_writer(const Fd& file) {
+Writers find_writers(const Fd& file) {
   const Fd own(::open(path_of(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  return !own || ::fcntl(own.get(), F_SETSIG, SIGURG) != 0 ||  // QEMU ignores that one.
-         ::fcntl(own.get(), F_SETLEASE, F_RDLCK) != 0;
+  if (!own || ::fcntl(own.get(), F_SETSIG, SIGURG) != 0)  // QEMU ignores that one.
+    return Writers::kUnknown;
+  if (::fcntl(own.get(), F_SETLEASE, F_RDLCK) == 0) return Writers::kNone;
+  return errno == EAGAIN ? Writers::kSome : Writers::kUnknown;
 }
 
 bool differ_only_in_time(FileVersion one, const FileVersion& other) {
@@ -212,8 +216,10 @@ void BaseReader::forget(const std::string& name) {
   if (auto known = find(name)) known->version.store({});
 }
 
+// A file that QEMU does not own would be read anew in every pause, and a large one never in time.
 void BaseReader::forget_if_mapped(const block_layer::Image& image) {
-  if (hides_stores(image.file) && may_have_a_writer(image.file)) forget(image.traits.name);
+  if (hides_stores(image.file) && find_writers(image.file) == Writers::kSome)
+    forget(image.traits.name);
 }
 
 void BaseReader::stop_watching() { watches_.store({}); }
@@ -265,8 +271,8 @@ void BaseReader::follow(const block_layer::Image& image, const FileVersion& vers
     if (found == watches.by_name.end() || !reading) return;
     Watch& watch = found->second;
     const FileVersion before = std::exchange(watch.version, version);
-    const bool may_be_touched =
-        before != version && differ_only_in_time(before, version) && !may_have_a_writer(image.file);
+    const bool may_be_touched = before != version && differ_only_in_time(before, version) &&
+                                find_writers(image.file) == Writers::kNone;
     watches.read_events();
     // A touch is remembered, since it may have come after `version` was taken.
     const uint32_t events = std::exchange(watch.events, watch.events & IN_ATTRIB);

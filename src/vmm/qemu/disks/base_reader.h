@@ -43,8 +43,9 @@ class BaseReader {
   // Lets a hash stand for `version` if the file has only been touched and nobody has had it open
   // for writing. It forgets the hash if the file may have been written.
   void follow(const block_layer::Image& image, const FileVersion& version);
-  // Forgets the hash of a file on tmpfs that somebody may have mapped for writing. A store there
-  // leaves no trace until the writer has gone. Call it before follow().
+  // Forgets the hash of a file on tmpfs that somebody has open or mapped for writing. A store
+  // there leaves no trace until the writer has gone. The kernel tells this only to the file's
+  // owner. Call it before follow().
   void forget_if_mapped(const block_layer::Image& image);
 
  private:
