@@ -152,6 +152,23 @@ def test_a_guest_whose_virtio_mem_was_on_shared_memory_is_restored_and_moves(rig
         assert has_the_feature_of_shared_memory(beta, "db1", side)
 
 
+def test_a_snapshot_with_an_odd_dimm_is_loaded(rig):
+    """The last release let private memory take such a DIMM, as memory that is shared does."""
+    (alpha,) = (cloud := Cloud(rig)).hosts("alpha")
+    domain = start(cloud, alpha, "db1", replace(THIN, backing=kinds.SHARED, has_local_disk=True))
+    plug(domain, alpha, kinds.DIMM.replace(">8<", ">9<"))
+    alpha.virsh("snapshot-create-as", "db1", "monday")
+    own, snapshot = cloud.storage / "own.xml", cloud.storage / "snapshot.xml"
+    for file, words in (own, "dumpxml --migratable db1"), (snapshot, "snapshot-dumpxml db1 monday"):
+        file.write_text(re.sub("(?s)<memoryBacking>.*?</memoryBacking>", "", alpha.virsh(words)))
+    alpha.virsh("destroy", "db1")
+    alpha.virsh("define", own)
+    alpha.virsh("snapshot-create", "--redefine", "db1", snapshot)
+    alpha.virsh("snapshot-revert", "db1", "monday")
+    assert "memoryBacking" not in alpha.virsh("dumpxml", "db1")
+    assert_is_whole(domain, alpha)
+
+
 def arriving_slowly(cloud, alpha, beta, kind, data_at=4 * MiB):
     """By QEMU's own migration, as on a domain's first move to an adopted host."""
     (file := cloud.storage / "data").write_bytes(data := b"\xff" + os.urandom(11 * MiB))

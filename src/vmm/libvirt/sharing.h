@@ -43,7 +43,8 @@ Result<std::vector<std::string>> share_memory(std::span<std::string> command, Sm
 Result<bool> share_backend(Json& object, SmallPages& host);
 
 // The last release let a domain take a DIMM that is no multiple of 2 MiB, which QEMU refuses on
-// private memory. This gives each such DIMM a memfd, so that the domain can arrive or be restored.
+// private memory. This gives each such DIMM a memfd, so that the domain can arrive, be restored
+// or load a snapshot.
 void admit_odd_dimms(std::span<std::string> command);
 
 }  // namespace pageferry::libvirt
