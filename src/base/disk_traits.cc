@@ -66,6 +66,27 @@ bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
          (here.digest == there.digest || here.digest == 0 || there.digest == 0);
 }
 
+// For an image that has taken no mirror, and has no receipt of one. An old copy, or one that was
+// made anew from the same template, may differ only between the samples. So those count only for a
+// volume, which can have neither a receipt nor the source's time. Two NBD servers may use one name.
+Result<> check_in_place_of_mirror(const ImageTraits& here, const ImageTraits& there) {
+  if (there.inode != 0) {
+    return fail(kRefused,
+                "an image at the destination is neither the VM's file nor an exact copy: {}. Give "
+                "it the source's {}{}",
+                there.name, here.name, here.inode != 0 ? ", as by `cp -p`" : " itself");
+  }
+  const bool is_same = here.data_digest != 0
+                           ? here.data_digest == there.data_digest
+                           : !here.storage.empty() && here.storage == there.storage;
+  if (is_same) return {};
+  return fail(
+      kRefused,
+      "the disk was being copied, and {} at the destination is not known to hold that copy. "
+      "Give it the source's {}",
+      there.name, here.name);
+}
+
 // A host may keep its copy of a base on a network file system, where only samples of it are read.
 bool has_same_samples(const ImageTraits& here, const ImageTraits& there) {
   const bool are_hashed = here.data_digest != 0 && there.data_digest != 0;
@@ -145,6 +166,10 @@ std::string DiskTraits::details() const {
   return words.str();
 }
 
+bool is_mirrored(const DiskTraits& source) {
+  return source.is_copied && source.images[0].is_writable;
+}
+
 bool needs_comparing(const DiskTraits& source, const DiskTraits& destination, size_t level) {
   if (!is_copied(source, destination)) return true;
   return level > 0 && source.keeps_bases &&
@@ -183,6 +208,10 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                   "the destination has another volume than the VM: {} instead of {}. Give it the "
                   "source's {}",
                   there.storage, here.storage, here.name);
+    }
+    if (level == 0 && source.is_at_rest && is_mirrored(source)) {
+      PF_TRY(check_in_place_of_mirror(here, there));
+      continue;
     }
     bool may_change = here.is_writable && !source.is_at_rest;
     if (may_change || may_be_copy(here, there) || (copied && has_same_samples(here, there)))

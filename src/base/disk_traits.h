@@ -22,9 +22,11 @@ struct ImageTraits {
   uint64_t inode = 0;
   uint64_t file_bytes = 0;
   int64_t modified_ns = 0;
-  uint64_t digest = 0;         // Of samples of its bytes. It is also 0 if they have not been read.
-  uint64_t data_digest = 0;    // The same of all that a guest reads from a read-only one.
-  bool is_being_read = false;  // For that.
+  uint64_t digest = 0;  // Of samples of its bytes. It is also 0 if they have not been read.
+  // The same of all that a guest reads from a read-only one, or of samples of what it reads from
+  // one that a mirror has copied.
+  uint64_t data_digest = 0;
+  bool is_being_read = false;  // For the former.
   // "KIND:VALUE" of its volume, or of its local file system. It is empty if that is unknown.
   std::string storage;
 
@@ -53,6 +55,9 @@ struct DiskTraits {
 
 // The same number on two hosts' own file systems does not count.
 bool has_same_inode(const ImageTraits& here, const ImageTraits& there);
+
+// Whether the source's top image is one that the guest writes and a mirror copies.
+bool is_mirrored(const DiskTraits& source);
 
 // Whether the destination's image at that level has to hold the source's data by itself, since no
 // mirror between these two brings it.

@@ -92,6 +92,32 @@ TEST_F(SameDisk, HasTheSameSamplesIfItIsADeviceWithoutAnIdentity) {
   EXPECT_FALSE(fits());
 }
 
+TEST_F(SameDisk, IsNoFileWithEqualSamplesIfItsMirrorWentElsewhere) {
+  source.is_copied = true;
+  ImageTraits &here = source.images[0], &there = destination.images[0];
+  here.digest = there.digest = here.data_digest = there.data_digest = 7;
+  ++there.inode;
+  EXPECT_TRUE(fits()) << "a copy that has kept its time";
+  ++there.modified_ns;
+  EXPECT_FALSE(fits());
+  here.inode = 0;
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(SameDisk, IsAVolumeWithEqualSamplesOrElseTheSameIdIfItsMirrorWentElsewhere) {
+  source.images = destination.images = {{.name = "/v", .is_writable = true}};
+  source.is_copied = true;
+  ImageTraits &here = source.images[0], &there = destination.images[0];
+  EXPECT_FALSE(fits());
+  here.storage = there.storage = "nbd:v";
+  EXPECT_TRUE(fits()) << "fa98b1fa reads no samples";
+  here.data_digest = 7;
+  for (uint64_t digest : {0, 7, 8}) {
+    there.data_digest = digest;
+    EXPECT_EQ(fits(), digest == 7);
+  }
+}
+
 struct CopiedDisk : SameDisk {
   CopiedDisk() {
     source.is_copied = source.keeps_bases = destination.is_copied = true;

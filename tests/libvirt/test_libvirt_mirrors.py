@@ -8,7 +8,9 @@ import support.libvirt.libvirt_11
 from libvirt import Cloud, Move
 from libvirt.host import QEMU_UID
 from rig import procfs, wait_until
+from rig.process import Process
 from rig.units import MiB
+from support.known import known_issue, the_known_issue
 from support.libvirt.basics import held_at_the_offer, moved
 from support.libvirt.halted import halted
 from support.libvirt.second_attempt import (
@@ -25,6 +27,10 @@ pytestmark = pytest.mark.heavy
 
 DISK = """<disk type='file'><driver name='qemu' type='{format}'/><target dev='vda' bus='virtio'/>
 <source file='{file}'><seclabel model='dac' relabel='no'/></source></disk>"""
+VOLUME = """<disk type='network'><driver name='qemu' type='{format}'/>
+<target dev='vda' bus='virtio'/>
+<source protocol='nbd' name='db1'><host transport='unix' socket='{file}'/></source></disk>"""
+NOT_THE_COPY = "is not known to hold that copy"
 OTHER_CHAIN = "with the VM's present images"
 
 
@@ -37,11 +43,25 @@ def create(file, format="qcow2", base=None, pattern=None):
     return file
 
 
+def serve(rig, file):
+    """Returns a socket at which that file is a network volume."""
+    socket, ready = file.with_suffix(".sock"), file.with_suffix(".pid")
+    server = ["qemu-nbd", "-fraw", "-te4", "-xdb1", "-k", socket, "--pid-file", ready, file]
+    rig.adopt(Process(server, rig.directory / "storage.log"))
+    wait_until(ready.exists, "the storage")
+    socket.chmod(0o666)
+    return socket
+
+
+def disk_on(file, format):
+    return (VOLUME if file.is_socket() else DISK).format(file=file, format=format)
+
+
 def on_disk(source, file, format="qcow2"):
     """Returns virsh's flags for a destination that has that image."""
     text = source.virsh("dumpxml", "--migratable", "db1")
     before, after = text[: text.index("<disk ")], text[text.index("</disk>") + len("</disk>") :]
-    (xml := file.with_suffix(".xml")).write_text(before + DISK.format(**locals()) + after)
+    (xml := file.with_suffix(".xml")).write_text(before + disk_on(file, format) + after)
     return "--xml", xml
 
 
@@ -74,25 +94,25 @@ def test_a_copy_of_the_top_image_alone_needs_the_same_base_under_libvirt_11(newe
     check_bases(newer_cloud)
 
 
-def kept_after_a_copy(cloud, alpha, beta, own, copy, format):
-    domain = halted(cloud, alpha, DISK.format(file=own, format=format))
+def kept_after_a_copy(cloud, alpha, beta, own, copy, format, own_format=None):
+    domain = halted(cloud, alpha, disk_on(own, own_format or format))
     with open(procfs.descriptors(alpha.qemu("db1"), "memory-backend")[0], "r+b") as memory:
         os.pwrite(memory.fileno(), b"\1" * (32 * MiB), 16 * MiB)  # So that precopy lasts.
     held_at_the_offer(domain, alpha, beta, "--copy-storage-all", *on_disk(alpha, copy, format))
     kill_both(alpha, beta)
 
 
-def retries_on(cloud, alpha, beta, copy, file):
+def retries_on(cloud, alpha, beta, copy, file, why=NO_COPY):
     """Returns whether a QEMU that has `file` in place of the copy takes the domain."""
     await_the_question(alpha)
     text = xml_of(beta, "migrate").read_text().replace(str(copy), str(file))
     (xml := cloud.storage / "retry.xml").write_text(text)
     await_domain(cloud, beta, xml)
-    refusals = beta.domain_log("db1").count(NO_COPY)
+    refusals = beta.domain_log("db1").count(why)
     alpha.agent.retry("db1")
 
     def is_refused():
-        return beta.domain_log("db1").count(NO_COPY) > refusals
+        return beta.domain_log("db1").count(why) > refusals
 
     wait_until(lambda: is_refused() or alpha.agent.status("db1").outcome, "the attempt to end")
     return alpha.agent.status("db1").outcome == "completed"
@@ -112,10 +132,56 @@ def test_a_retry_takes_the_image_that_got_the_copy_and_no_older_one(rig):
 
 def test_a_retry_refuses_a_copy_that_was_made_anew_until_it_has_the_data_again(newer_cloud):
     alpha, beta = hooked(cloud := newer_cloud, "alpha", "beta")
-    own, copy = create(cloud.storage / "own", "raw"), create(cloud.storage / "copy", "raw")
-    run("qemu-io", "-fraw", "-c", "write 0 4k", own)
+    own = create(cloud.storage / "own", "raw", pattern=1)
+    copy = create(cloud.storage / "copy", "raw")
     kept_after_a_copy(cloud, alpha, beta, own, copy, "raw")
     copy.write_bytes(bytes(copy.stat().st_size))
     assert not retries_on(cloud, alpha, beta, copy, copy)
-    shutil.copy(own, copy)
+    shutil.copy2(own, copy)
     assert retries_on(cloud, alpha, beta, copy, copy)
+
+
+def test_a_retry_takes_the_file_that_got_the_copy_of_a_volume_and_no_empty_one(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    own = create(cloud.storage / "own", "raw", pattern=1)
+    copy, empty = (create(cloud.storage / name, "raw") for name in ("copy", "empty"))
+    kept_after_a_copy(cloud, alpha, beta, serve(rig, own), copy, "raw")
+    assert not retries_on(cloud, alpha, beta, copy, empty)
+    assert retries_on(cloud, alpha, beta, copy, copy)
+
+
+def two_volumes(rig, cloud):
+    return (serve(rig, create(cloud.storage / name, "raw")) for name in ("copy", "empty"))
+
+
+def check_retries_on_volumes(rig, cloud, format, is_served):
+    alpha, beta = hooked(cloud, "alpha", "beta")
+    own = create(cloud.storage / "own", format)
+    run("qemu-io", "-f", format, "-c", "write 0 4k", own)
+    copy, empty = two_volumes(rig, cloud)
+    kept_after_a_copy(
+        cloud, alpha, beta, serve(rig, own) if is_served else own, copy, "raw", format
+    )
+    assert not retries_on(cloud, alpha, beta, copy, empty, NOT_THE_COPY)
+    assert retries_on(cloud, alpha, beta, copy, copy, NOT_THE_COPY)
+    assert_same_data(own, cloud.storage / "copy")
+
+
+def test_a_retry_takes_the_volume_that_got_the_copy_and_no_empty_namesake(rig):
+    check_retries_on_volumes(rig, Cloud(rig), "raw", is_served=True)
+
+
+def test_a_retry_takes_the_raw_volume_that_got_the_copy_of_a_qcow2(rig, newer_cloud):
+    check_retries_on_volumes(rig, newer_cloud, "qcow2", is_served=False)
+
+
+@known_issue("a retry takes a volume that differs from the copy only between the samples")
+def test_a_retry_refuses_a_volume_that_lacks_an_unsampled_write(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    copy, empty = two_volumes(rig, cloud)
+    kept_after_a_copy(
+        cloud, alpha, beta, create(cloud.storage / "own", "raw", pattern=1), copy, "raw"
+    )
+    is_taken = retries_on(cloud, alpha, beta, copy, empty, NOT_THE_COPY)
+    with the_known_issue():
+        assert not is_taken

@@ -1,6 +1,6 @@
 # A retry resumed a domain on an old copy of its disk
 
-**Fixed.** Cost: the source samples each copied file in the pause, with 32 reads. A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id.
+**Partly fixed.** A volume at the destination of a retry still passes if it differs only between the samples. Cost: the source samples each copied disk in the pause, with 32 reads through QEMU, which cannot be given up if its storage hangs just then. A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id of the same kind, and on any volume but the source's own if the source had the adapter of fa98b1fa.
 
 **How it showed.** In an independent test both QEMUs of a move with `--copy-storage-all` died. `retry --to` a third host completed, on the image that the domain had left there earlier. An image that was made anew at the first destination passed too.
 
@@ -12,10 +12,19 @@ The usual rule for a copy would then refuse the sound retry, at the first destin
 
 | option | why not |
 | --- | --- |
-| Compare samples of what the guest would read | An old copy differs in few places |
+| Compare only samples of what the guest would read | An old copy differs in few places |
 | Accept a file that is newer than the mirror's start | An image that was made anew is newer |
 | Leave the receipt as the mirror begins | It would outlive `qemu-img create`, which keeps the inode |
 
+**The first fix left the rest to the rules for shared storage.** Those take "not sampled" for "equal", and a newer file with equal samples for a copy. In another independent test a retry still completed on an empty disk if either end was an NBD volume, and on a raw file that was made anew if the guest's writes lay between the samples. An image without the mirror or a receipt now has [a rule of its own](../../../src/base/disk_traits.cc):
+
+| at the destination | what it needs |
+| --- | --- |
+| A file | To be the source's, or to have its length and very time, as after `cp -p`. Samples do not count |
+| A block device or a network volume | No other id than the source's, and equal samples of what the guest would read. So a raw volume that got the copy of a qcow2 passes. If the source has no samples, the same id |
+
+An id alone is not enough, since each host's NBD server may use one name for its own volume. Refusing all volumes would be safe, but would leave no retry to a domain that has only volumes. A volume has no place for a receipt, and QEMU has no folder of its own on the host.
+
 **A refusal did not end the attempt.** The destination kept the memory and waited for another QEMU, which libvirt cannot start under the same name. The source waited until somebody destroyed that domain. A QEMU that waits for a retry now exits if it cannot load the state, and the source asks for `retry` or `abandon` again.
 
-**Tests.** The two retries in `tests/libvirt/test_libvirt_mirrors.py`.
+**Tests.** The retries in `tests/libvirt/test_libvirt_mirrors.py`.

@@ -411,6 +411,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     drive.is_cd = qemu().has_tray(backend);
     std::vector<BdrvChild*> chain = chain_of(backend);
     for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
+    drive.top = chain[0];
     drive.images[0].traits.is_shared = lets_others_write(backend);
     drive.address = address_of(exports, backend, drive.images[0].traits.name);
     drive.traits.is_raw = is_as_large_as_its_storage(chain[0]->node);
@@ -422,6 +423,20 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     found.push_back(std::move(drive));
   }
   return found;
+}
+
+uint64_t digest_of_guests_samples(const Drive& drive, uint64_t bytes) {
+  if (drive.top == nullptr || !qemu().can_read) return 0;
+  std::vector<unsigned char> piece;
+  auto read = [&](uint64_t offset, uint64_t count) {
+    piece.resize(count);
+    const int error = in_context_of(drive.top->node, [&] {
+      return qemu().read(drive.top, static_cast<int64_t>(offset), std::ssize(piece), piece.data(),
+                         0);
+    });
+    return std::span(piece).first(error == 0 ? count : 0);
+  };
+  return digest_of_samples(read, bytes);
 }
 
 Result<std::vector<WritableDisk>> writable_disks(const Exports& exports) {

@@ -15,6 +15,7 @@ namespace pageferry::qemu::block_layer {
 
 Result<> check_exports();
 
+struct BdrvChild;
 struct BlockDriverState;
 
 // QEMU's "filename" of that very node, which must not be a job's filter with nothing below it.
@@ -42,9 +43,14 @@ struct Drive {
   bool is_cd = false;
   DiskTraits traits;  // Without the images.
   std::vector<Image> images;
+  BdrvChild* top = nullptr;  // It lasts as long as the big lock is held. A further file has none.
 };
 
 Result<std::vector<Drive>> drives(const Exports& exports);
+
+// Of samples of what the guest would read from the drive's first `bytes`, or 0. QEMU reads them, so
+// this cannot be given up. No other QEMU may have written the image since this one opened it.
+uint64_t digest_of_guests_samples(const Drive& drive, uint64_t bytes);
 
 struct WritableDisk {
   // Of each image, the top one first. The name that `query-block` gives an image may be the options

@@ -172,15 +172,21 @@ bool for_each_piece(const Fd& file, auto visit) {
 
 }  // namespace
 
-// They are spread evenly, from the file's start to its end.
 uint64_t digest_of_samples(const Fd& file, uint64_t bytes) {
   Reader reader(file);
+  return digest_of_samples(
+      [&](uint64_t offset, uint64_t count) { return reader.read(offset, count); }, bytes);
+}
+
+// They are spread evenly, from the start to the end.
+uint64_t digest_of_samples(const ReadPiece& read, uint64_t bytes) {
   uint64_t pieces = divide_up(bytes, kSampleBytes), digest = 0;
   uint64_t count = std::min(pieces, kSamples);
   for (uint64_t index = 0; index < count; ++index) {
     uint64_t offset = (count == pieces ? index : index * (pieces - 1) / (count - 1)) * kSampleBytes;
-    Bytes piece = reader.read(offset, kSampleBytes);
-    if (piece.size() != std::min(kSampleBytes, bytes - offset)) return 0;
+    const uint64_t wanted = std::min(kSampleBytes, bytes - offset);
+    const std::span piece = read(offset, wanted);
+    if (piece.size() != wanted) return 0;
     digest = XXH64(piece.data(), piece.size(), digest);
   }
   return digest;

@@ -3,15 +3,15 @@
 #include "base/traits.h"
 #include "vmm/qemu/hooks/exports.h"
 
-// Samples that are read in the pause, of images that nothing else could tell from others: a block
-// device without an identity, and an image that a mirror has copied, in case the state is loaded
-// elsewhere. Storage that does not answer in time leaves an image unsampled. These take the big
-// lock, but do not hold it while they read.
+// Samples that are read in the pause, of images that nothing else could tell from others. A block
+// device without an identity is read without the big lock, and stays unsampled if it does not
+// answer in time. A disk that a mirror has copied is read through QEMU, in case the state is loaded
+// by another QEMU than the mirror's. These take the big lock.
 namespace pageferry::qemu {
 
 // For a source that has written all that it will.
 Result<> sample_at_source(const Exports& qemu, Traits::Disks& disks);
-// Reads the places that the source has sampled, where either host has a device.
+// Reads the places that the source has sampled, where either host has a volume.
 Result<> sample_at_destination(const Exports& qemu, const Traits::Disks& sources,
                                Traits::Disks& disks);
 
