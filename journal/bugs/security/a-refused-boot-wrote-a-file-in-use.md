@@ -22,3 +22,5 @@ A probe is a sample, so a write of less than a chunk can pass. The audit therefo
 | Go by the file's time of change | A harmless `ftruncate()` to the same size changes it, which would lose a sound VM, and a store through a mapping need not |
 
 **Test.** [test_named_files.py](../../../tests/service/test_named_files.py), with the file emptied and zeroed, and with the agent restarted meanwhile. The test that asks for the VM to arrive is marked as a known issue.
+
+**A bug in the fix,** which its tester found: a sound VM was lost as "written over". A balloon had freed a huge page that the host could not give back, so the agent's mapping broke amid the probes, and the rest were kept as zeros. Once the source's VMM had died, the file's true bytes passed for a change. That was harmless while probes were only hints. They are now read again from the file if the mapping has broken. `AMappingThatBreaksDuringTheProbesChangesNone` shows it.

@@ -53,8 +53,11 @@ void read_probes(const GuestMemory& memory, const Layout& layout, ChunkIndex fir
   while (!into.empty()) {
     ChunkRange range = layout.clip(first, into.size());
     Extent chunks = layout.extent(range);
-    bool in_place = !memory.has_small_pages(chunks.region) && memory.intact();
-    (in_place ? read_in_place : read_from_file)(memory, first, chunks, into.first(range.size()));
+    const bool in_place = !memory.has_small_pages(chunks.region) && memory.intact();
+    if (in_place) read_in_place(memory, first, chunks, into.first(range.size()));
+    // A mapping that has broken meanwhile has read as zeros, which would later pass for a change.
+    if (!in_place || !memory.intact())
+      read_from_file(memory, first, chunks, into.first(range.size()));
     first = range.limit;
     into = into.subspan(range.size());
   }

@@ -1,5 +1,6 @@
 #include "agent/migration/probes.h"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -30,6 +31,18 @@ TEST_P(ProbesTest, AProbeChangesWithItsChunkAndReadsAsZerosOnceMemoryIsGone) {
 
   ASSERT_EQ(::ftruncate(region_->fd(), 0), 0);
   EXPECT_EQ(first_probe(memory), 0);
+}
+
+// An empty file stands in for a huge page that a balloon has freed, and that the host cannot give.
+TEST_P(ProbesTest, AMappingThatBreaksDuringTheProbesChangesNone) {
+  GuestMemory memory = region_->map();
+  std::memset(region_->page(0), 1, region_->bytes());
+  const Probe before = first_probe(memory);
+
+  const Fd empty(::memfd_create("empty", MFD_CLOEXEC));
+  void* const start = const_cast<std::byte*>(memory.at(0, 0));
+  ASSERT_EQ(::mmap(start, GetParam(), PROT_READ, MAP_SHARED | MAP_FIXED, empty.get(), 0), start);
+  EXPECT_EQ(first_probe(memory), before);
 }
 
 }  // namespace
