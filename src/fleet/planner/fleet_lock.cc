@@ -122,9 +122,10 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
     });
   });
   // gRPC takes this address for both families, where the kernel has IPv6. Hosts need both ports.
+  // The kernel is asked first, since httplib 0.18 refuses every bind after one has failed.
   const bool hears_both =
-      config.listen == "0.0.0.0" && server->bind_to_port("::", config.fleetlock_port);
-  if (!hears_both && !server->bind_to_port(config.listen, config.fleetlock_port)) {
+      config.listen == "0.0.0.0" && Fd(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!server->bind_to_port(hears_both ? "::" : config.listen, config.fleetlock_port)) {
     return fail_errno("listening on {}", join_host_port(config.listen, config.fleetlock_port));
   }
   return std::unique_ptr<FleetLock>(new FleetLock(std::move(server)));
