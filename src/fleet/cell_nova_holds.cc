@@ -14,6 +14,9 @@ using enum NovaService::Status;
 
 // An upgraded nova-compute writes its new version once while it starts, and may yet die.
 constexpr int kChangesThatProveAHeartbeat = 2;
+// Hosts that take turns in vain may move the same instances each time, so they do it ever less
+// often.
+constexpr Duration kLongestRest = 1h;
 constexpr const char* kNoAnswerYet = "Nova has yet to answer";
 
 bool has_domain(const Host& host, const std::string& domain) {
@@ -34,6 +37,8 @@ bool is_getting_on(const Host& host, const NovaHost& answer, const NovaInstance&
 }
 
 // What keeps a disabled host that has no VM from counting as drained, or from its grant.
+// A host that has its grant refuses starts until it has rebooted. So the reboot does not wait for
+// an instance that only such a refusal could harm: waiting would prolong the danger.
 enum class Goal { kDrain, kGrant, kReboot };
 
 std::string unfinished_work(const NovaRecord& record, Goal goal) {
@@ -44,13 +49,14 @@ std::string unfinished_work(const NovaRecord& record, Goal goal) {
     return "Nova has yet to finish the move of " + record.moves.begin()->second.domain;
   const NovaHost& answer = *record.while_disabled;
   for (const NovaMigration& migration : answer.migrations) {
+    if (goal == Goal::kReboot && is_resize_of_a_stopped_instance(migration)) continue;
     if (NovaHold hold = hold_of(migration); hold.kind != kNone) return hold.why;
   }
   for (const NovaInstance& instance : answer.instances) {
     // The patch may have stopped nova-compute, which then takes that task only after the reboot.
     if (goal == Goal::kReboot && !answer.service.is_up && is_off(instance)) continue;
     NovaHold hold = hold_of(instance);
-    if (hold.kind != kNone && (hold.kind != kOnlyTheGrant || goal != Goal::kDrain)) return hold.why;
+    if (hold.kind != kNone && (hold.kind != kOnlyTheGrant || goal == Goal::kGrant)) return hold.why;
   }
   return "";
 }
@@ -233,6 +239,7 @@ void Cell::take_turns_from_held_hosts() {
 }
 
 void Cell::yield_turn(Host& host, std::string_view why) {
+  host.nova->rest = has_yielded(host) ? std::min(2 * host.nova->rest, kLongestRest) : patience();
   host.nova->yielded_in = intent_.rollout().started_unix_ms();
   host.nova->yielded_at = now_;
   give_turn_back(host, why);
@@ -252,8 +259,10 @@ void Cell::yield_a_turn_to_nova() {
 // For hosts that only the rollout's limits keep from a turn, while nothing is moving.
 void Cell::yield_a_turn_to(std::span<Host* const> waiting) {
   if (!policy_.asks_nova || has_turn_in_progress()) return;
-  auto other = std::ranges::find_if(
-      waiting, [&](const Host* host) { return host->homeless.empty() && !has_yielded(*host); });
+  auto other = std::ranges::find_if(waiting, [&](const Host* host) {
+    return host->homeless.empty() &&
+           (!has_yielded(*host) || now_ >= host->nova->yielded_at + host->nova->rest);
+  });
   if (other == waiting.end()) return;
   const std::string& rack = (*other)->facts.rack();
   auto is_out_of_rack = [&](auto& m) { return is_out(m.second) && rack_of(m.first) == rack; };

@@ -152,6 +152,7 @@ struct NovaRecord {
   Pulse pulse;
   int64_t yielded_in = 0;  // The start of the latest rollout in which it has given a turn back.
   Instant yielded_at;
+  Duration rest{};                     // For so long after that, no other host yields a turn to it.
   std::string trouble;                 // With its latest errand.
   std::map<std::string, Wait> waits;   // By domain.
   std::string obstacle;                // The reason of the first of those that is one.

@@ -162,6 +162,12 @@ bool is_off(const NovaInstance& instance) {
   return has_domain(instance, Domain::kOff) && !instance.is_powered;
 }
 
+bool is_resize_of_a_stopped_instance(const NovaMigration& migration) {
+  const NovaInstance& instance = migration.instance;
+  return has_stage(migration.status, Stage::kRevertible) && instance.status == "VERIFY_RESIZE" &&
+         !instance.has_task && !instance.is_powered;
+}
+
 bool is_over(std::string_view migration_status) {
   return has_stage(migration_status, Stage::kOver);
 }

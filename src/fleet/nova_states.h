@@ -30,6 +30,8 @@ NovaHold hold_of(const NovaMigration& migration);
 bool can_move(const NovaInstance& instance);
 // Whether the instance has no domain that runs or is saved, and nothing is lost if a start fails.
 bool is_off(const NovaInstance& instance);
+// Whether it awaits its tenant's decision, and a revert would start no domain.
+bool is_resize_of_a_stopped_instance(const NovaMigration& migration);
 // Whether a migration with that status holds no host, whatever the state of its instance.
 bool is_over(std::string_view migration_status);
 // Whether libvirt is copying the instance's memory.

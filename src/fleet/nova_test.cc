@@ -547,6 +547,45 @@ TEST_F(UnderNova, AStartThatWaitsForANovaComputeThatThePatchHasStoppedDoesNotPre
   EXPECT_EQ(ask_to_reboot("b"), "yes");
 }
 
+TEST_F(UnderNova, AnInstanceThatIsSoftDeletedDuringThePatchDoesNotPutTheRebootOff) {
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  nova_["b"].instances.front() = {"third", "third", "SOFT_DELETED", true};
+  EXPECT_THAT(ask_to_reboot("b"), HasSubstr("with a task"));
+  nova_["b"].instances.front().has_task = false;
+  rounds();
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, AStoppedInstanceThatIsResizedDuringThePatchDoesNotPutTheRebootOff) {
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  nova_["b"].migrations = {{{"third", "third", "VERIFY_RESIZE", false, true}, "finished"}};
+  EXPECT_THAT(ask_to_reboot("b"), HasSubstr("a revert would start third"));
+  nova_["b"].migrations.front().instance.is_powered = false;
+  rounds();
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
+TEST_F(UnderNova, AGrantThatNobodyHasHeardOfGoesBackForAnObstacle) {
+  drain_b();
+  const uint64_t ticket = cell_->ask_to_reboot("b").value();
+  for (int i = 0; i < 20 && !may_hold_grant(mark_of(cell_->intent(), "b")); ++i) {
+    pass(50ms);
+    carry_errands();
+    ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
+  }
+  rounds();
+  ASSERT_TRUE(hosts_.at("b").report.granted());
+  nova_["b"].instances = {{"third", "third", "SOFT_DELETED"}};
+  EXPECT_THAT(ask_to_reboot("b"), HasSubstr("delete it for good"));
+  rounds(5);
+  EXPECT_FALSE(hosts_.at("b").report.granted());
+  nova_["b"].instances.clear();
+  EXPECT_EQ(ask_to_reboot("b"), "yes");
+}
+
 TEST_F(UnderNova, ARepeatedDrainRestsOnANewAnswer) {
   drain_b();
   ASSERT_EQ(cell_->status("b")->state(), v1::HostStatus::STATE_DRAINED);
@@ -680,6 +719,32 @@ TEST_F(UnderNova, AnInstanceThatNovaCannotPlaceKeepsNoOtherHostFromItsTurn) {
   ASSERT_TRUE(has_turn("a"));
   for (int i = 0; i < 20; ++i, rounds(1)) endings_["big"] = endings_["small"] = kNoHost;
   EXPECT_TRUE(has_turn("c"));
+}
+
+TEST_F(UnderNova, HostsWhoseInstancesNovaCannotPlaceAreNamedAndTakeTurnsEverLessOften) {
+  for (const std::string name : {"c", "d"}) {
+    add_host(name, 100, name);
+    add_instance(name, "of-" + name, 5);
+  }
+  start_with_the_turn_of_a(/*most_out=*/2);
+  // The host that is without a turn, each time that it changes.
+  auto watch = [&](int count) {
+    std::vector<std::string> waiting;
+    for (; count > 0; --count, rounds(1)) {
+      for (const char* name : {"big", "small", "of-c", "of-d"}) endings_[name] = kNoHost;
+      std::vector<std::string> without = {"a", "c", "d"};
+      std::erase_if(without, [&](const std::string& name) { return has_turn(name); });
+      if (without.size() == 1 && (waiting.empty() || waiting.back() != without.front()))
+        waiting.push_back(without.front());
+    }
+    return waiting;
+  };
+  watch(25);
+  const std::vector<std::string> in_half_an_hour = watch(900);
+  ASSERT_GE(in_half_an_hour.size(), 4);
+  EXPECT_LE(in_half_an_hour.size(), 12);
+  EXPECT_THAT(held_up(), ElementsAre(in_half_an_hour.back()));
+  EXPECT_THAT(cell_->status(in_half_an_hour.back())->awaits_nova(), HasSubstr("found no host"));
 }
 
 TEST_F(UnderNova, NoRoomIsHeldForAnInstanceThatNovaWillNotMove) {
