@@ -11,6 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
+import support.libvirt.libvirt_11
 from libvirt import EMULATOR, NATIVE, Cloud, LoadedDomain
 from rig import RigError, procfs, wait_until
 from rig.units import MiB
@@ -18,6 +19,7 @@ from support.known import known_issue, the_known_issue
 from support.libvirt import kinds
 from support.libvirt.kinds import HUGE, Kind, assert_is_whole, await_verdict, moving, plug, start
 
+newer_cloud = support.libvirt.libvirt_11.cloud
 pytestmark = pytest.mark.heavy
 
 # An odd number of MiB, on a machine type where QEMU chooses virtio-mem's features by its backend.
@@ -152,9 +154,9 @@ def test_a_guest_whose_virtio_mem_was_on_shared_memory_is_restored_and_moves(rig
         assert has_the_feature_of_shared_memory(beta, "db1", side)
 
 
-def test_a_snapshot_with_an_odd_dimm_is_loaded(rig):
+def test_a_snapshot_with_an_odd_dimm_is_loaded(newer_cloud):
     """The last release let private memory take such a DIMM, as memory that is shared does."""
-    (alpha,) = (cloud := Cloud(rig)).hosts("alpha")
+    (alpha,) = (cloud := newer_cloud).hosts("alpha")
     domain = start(cloud, alpha, "db1", replace(THIN, backing=kinds.SHARED, has_local_disk=True))
     plug(domain, alpha, kinds.DIMM.replace(">8<", ">9<"))
     alpha.virsh("snapshot-create-as", "db1", "monday")

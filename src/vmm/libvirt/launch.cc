@@ -55,7 +55,8 @@ Result<> exec_emulator(std::vector<std::string> command, const std::filesystem::
     return exec_without_proxy(std::move(command), found.error().message);
   }
 
-  if (domain->incoming || std::ranges::count(command, "-loadvm") > 0) admit_odd_dimms(command);
+  // libvirt 11 loads a snapshot through the monitor, so any start may be one of those.
+  admit_odd_dimms(command);
   const Result<std::vector<std::string>> shared = share_memory(command, SmallPages::of_this_host());
   if (!shared) qemu::say({"the domain's memory stays private: ", shared.error().message});
   qemu::MonitorSockets for_libvirt = PF_TRY(qemu::make_monitor_sockets());
