@@ -196,13 +196,14 @@ def test_a_saved_domain_is_stale_only_after_a_boot_on_its_base(rig, base):
 
 
 def test_a_saved_domain_is_restored_on_a_new_overlay_above_its_images(rig):
-    """As a revert to an external snapshot with memory does."""
+    """As a revert to an external snapshot with memory does. The second disk gets none."""
     (alpha,) = (cloud := Cloud(rig)).hosts("alpha")
     cloud.storage.chmod(0o777)
     base, first, second = (cloud.storage / name for name in ("base", "first", "second"))
-    domain = BareDomain(cloud, file_disk(create_image(base, "qcow2"), "qcow2")).start(alpha)
-    top = f"vda,snapshot=external,file={first}"
-    alpha.virsh("snapshot-create-as", "db1", "--disk-only", "--no-metadata", "--diskspec", top)
+    data = file_disk(create_image(cloud.storage / "data")).replace("vda", "vdb")
+    domain = BareDomain(cloud, file_disk(create_image(base, "qcow2"), "qcow2") + data).start(alpha)
+    disks = "--diskspec", f"vda,snapshot=external,file={first}", "--diskspec", "vdb,snapshot=no"
+    alpha.virsh("snapshot-create-as", "db1", "--disk-only", "--no-metadata", *disks)
     alpha.virsh("save", "db1", saved := cloud.storage / "saved")
     overlay = ["qemu-img", "create", "-qf", "qcow2", "-F", "qcow2", "-b", first, second]
     subprocess.run(overlay, check=True)

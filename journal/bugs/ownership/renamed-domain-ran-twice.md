@@ -1,24 +1,24 @@
 # A renamed domain got past the fence and the boot guard
 
-**Fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. It is read once for each place, outside the pause. A renamed domain takes two locks. With a host that still has fa98b1fa it shares only the lock, and not the mark, so a stale copy there goes unnoticed.
+**Fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. Each is read once, outside the pause, and written at a domain's first run under a name. That falls into the pause if the source has fa98b1fa.
 
 Found by an independent test. After `virsh migrate --dname`, the old definition started at the source on the same RBD image. After a plain move, `domrename` at the source did the same. Both hosts listed a fence.
 
 **Cause.** A VM's key in a mark, its lock, its file in the directory and its record of a departure all went by its name.
 
-**Fix.** The guard finds [a record](namesake-took-a-domains-record.md) and [a running QEMU](host-denied-a-domain-that-it-ran.md) by the UUID. The fence keeps, at each place, the key that a UUID first had there, and [uses that](../../../src/vmm/fence/pinned_store.h) under any later name.
+**Fix.** The guard finds [a record](namesake-took-a-domains-record.md) and [a running QEMU](host-denied-a-domain-that-it-ran.md) by the UUID. The fence still goes by the present name, and each place also records the name under which a UUID last ran. A start under another name [takes that name's lock too](../../../src/vmm/fence/domain_store.h), and makes its copies stale as it runs. It then holds only its own.
 
 | option | why not |
 | --- | --- |
 | Key each domain by its UUID, and read the old key too | An adapter of fa98b1fa takes and heeds only the name's lock, so every domain would have lost its fence in a mixed cell |
-| Keep both keys, as two places on each image | It needs no table, but doubles the writes in every domain's pause, and halves the history that a mark holds |
+| Keep both keys, as two places on each image | It doubles the writes in every domain's pause, and halves the history that a mark holds |
 | Choose the key in the emulator, before QEMU starts | Only QEMU can reach RBD |
-| One key for the whole fence, from the first image that has one | The directory is locked before any image is open, and a plugged image may have another |
+| Keep the key of the domain's *first* name for good | Built twice, and broken twice by testers: see below |
 
-**From the other side.** To rename a domain and give its old name to a new one is common. On a shareable disk the two would then have had one key, and the new one would have been refused. So the table also has each domain's latest name, and a newcomer gets a key from its UUID while its name's key is in use.
+**What failed.** The first fix pinned each UUID to its first name's key, and had the two names trade their keys, so that a new domain could take the old name on a shareable disk. An adapter of fa98b1fa then booted a renamed domain under its present name, and both ran. We had taken that for a cost that an upgrade step could cover. The trade also outlasted the next rename.
+The second also took the present name's lock, and gave a newcomer a key from its UUID. But the mark was still under the first name, so across releases a stalled QEMU was never paused, and one saved file was restored twice. A newcomer that started first collided with the renamed domain for good, and one that started later had no lock of its name.
+Each of those was a case that fa98b1fa handles. The mistake was to take anything away from the present name. The third fix only adds to what that release does, and is shorter.
 
-**Two bugs in the first fix,** which its tester found, and which fa98b1fa does not have. A renamed domain held only its first name's lock, so an adapter of fa98b1fa booted it under its present name, and both ran. We had taken that for a cost that an upgrade step could cover. And the two names traded their keys for good, which after a second rename admitted one boot and refused another. The present name's lock is now taken too, which made the trade needless.
+**What is left.** Each of these is as with fa98b1fa. A host of that release does not follow a rename. A QEMU reads the record only once, so a boot that waits with `-S` misses a later rename, and a domain that arrived paused under a new name misses a run under the old one. The table holds 32 domains.
 
-**What is left.** The table holds 32 rows, so a disk that more domains have used forgets the oldest. A domain is pinned when today's adapter first opens its disks, so a rename before that is not followed.
-
-**Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `KeyTable`.
+**Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `NameTable`.

@@ -1,6 +1,6 @@
 # A dry run promised a move that its deadline failed
 
-**Fixed.**
+**Partly fixed.**
 
 Found by an independent test.
 
@@ -11,3 +11,5 @@ Found by an independent test.
 **Fix.** The forecast says when the first pass ends, and the dry run names an earlier deadline as an obstacle.
 
 **Test.** `test_a_dry_run_names_a_deadline_that_ends_the_first_pass` in [test_answers_about_caps_and_turns.py](../../../tests/reporting/test_answers_about_caps_and_turns.py).
+
+**What is left.** The fix's tester showed the same false promise where the deadline ends the second pass. No cure has been tried, and it has no test in the project yet.

@@ -194,6 +194,10 @@ Result<> BoundedStore::flush() {
   return ask([](MarkStore& store) { return store.flush(); });
 }
 
+Result<> BoundedStore::note_run_under_this_name() {
+  return ask([](MarkStore& store) { return store.note_run_under_this_name(); });
+}
+
 bool BoundedStore::is_reserved(uint32_t vm) {
   auto question = [=](MarkStore& store) -> Result<bool> { return store.is_reserved(vm); };
   return (is_open_ || !is_file()) && ask(question).value_or(true);

@@ -35,7 +35,6 @@ class BoundedStore final : public MarkStore {
   // is slow to be made counts as a place that can keep no mark.
   void may_go_without(bool may) { may_go_without_ = may; }
 
-  const std::string& path() const override { return store_->path(); }
   bool is_file() const override { return store_->is_file(); }
   uint64_t identity() const override { return store_->identity(); }
   Result<> probe() override;
@@ -51,6 +50,7 @@ class BoundedStore final : public MarkStore {
   Result<Mark> read() override;
   Result<> write(const Mark& mark) override;
   Result<> flush() override;
+  Result<> note_run_under_this_name() override;
   bool is_reserved(uint32_t vm) override;
   Result<> check_is_sound() const override;
   bool has_lapsed_writer() const override;

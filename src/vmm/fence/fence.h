@@ -263,7 +263,7 @@ class Fence {
   bool has_met_new_holder();
   Result<> try_to_take();
   Result<> check_not_given_up() PF_REQUIRES(mutex_);
-  std::optional<uint32_t> count_copies_below() const PF_REQUIRES(mutex_);
+  std::optional<uint32_t> count_copies_below(uint64_t saved_above = 0) const PF_REQUIRES(mutex_);
   Result<> check_below_as_saved(uint64_t digest) PF_REQUIRES(mutex_);
   Result<> check_can_outdate_save() const PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);

@@ -77,12 +77,14 @@ Result<> Fence::expect(std::span<const std::byte> state) {
   return seen ? check_below_as_saved(digest) : seen;
 }
 
-// Nothing, unless there are backing images and each has been read.
-std::optional<uint32_t> Fence::count_copies_below() const {
+// Nothing, unless there are backing images and each has been read. An image that names the state
+// `saved_above` was no base as that was saved, but has got an overlay since, as in a revert.
+std::optional<uint32_t> Fence::count_copies_below(uint64_t saved_above) const {
   std::optional<uint32_t> sum;
   for (const Place& place : places_) {
     if (place.file->kind() != Kind::kBackingImage) continue;
     if (!place.first_seen) return {};
+    if (place.first_seen->find(vm_, {.digest = saved_above}) != nullptr) continue;
     sum = sum.value_or(0) + place.first_seen->count_copies(vm_);
   }
   return sum;
@@ -91,11 +93,10 @@ std::optional<uint32_t> Fence::count_copies_below() const {
 // This VMM may have first read the backing images only after a boot on one. If it read them before
 // the save, it has seen any such boot for itself, and they need not be the source's files.
 Result<> Fence::check_below_as_saved(uint64_t digest) {
-  const std::optional<uint32_t> found = count_copies_below();
+  const std::optional<uint32_t> found = count_copies_below(digest);
   auto knew_fewer = [&](const Place& top) {
     const bool came_first = top.probed && !top.probed->find_below(vm_, digest);
     const std::optional<uint32_t> known = top.last_seen.find_below(vm_, digest);
-    // After a revert to a snapshot, the image that has the count is itself among the bases.
     return top.file->kind() == Kind::kImage && known && known < found && !came_first;
   };
   if (std::ranges::none_of(places_, knew_fewer)) return {};

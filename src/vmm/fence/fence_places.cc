@@ -8,10 +8,10 @@
 #include "os/side_by_side.h"
 #include "vmm/fence/common_lock.h"
 #include "vmm/fence/digest.h"
+#include "vmm/fence/domain_store.h"
 #include "vmm/fence/fence.h"
 #include "vmm/fence/left_image.h"
 #include "vmm/fence/own_locks.h"
-#include "vmm/fence/pinned_store.h"
 
 namespace pageferry::fence {
 namespace {
@@ -26,17 +26,15 @@ std::string own_file_in(const std::string& directory, const std::string& name, u
                      ticket != 0 ? fmt::format("@{:016x}", ticket) : "");
 }
 
-std::unique_ptr<MarkStore> open_file(Kind kind, const Pin& own, uint64_t domain) {
-  auto open = [kind](const Pin& pin) { return std::make_unique<MarkFile>(kind, pin.path); };
-  if (domain == 0) return open(own);
-  auto find = [kind, domain](const Pin& pin) {
-    return kind == Kind::kOwnFile ? pin_in_directory(pin, domain) : pin_in_image(kind, pin, domain);
-  };
-  return std::make_unique<PinnedStore>(kind, own, find, open);
+std::unique_ptr<MarkStore> open_file(Kind kind, const Home& own, uint64_t domain) {
+  auto open = [kind](const Home& home) { return std::make_unique<MarkFile>(kind, home.path); };
+  if (domain == 0 || kind == Kind::kBackingImage) return open(own);
+  auto* last_name = kind == Kind::kOwnFile ? last_name_in_directory : last_name_in_image;
+  return std::make_unique<DomainStore>(kind, own, last_name(own.path, domain), open);
 }
 
 // The next VMM may want the lock as soon as this one has stopped its guest.
-std::shared_ptr<BoundedStore> open_own_file(const Pin& own, uint64_t domain) {
+std::shared_ptr<BoundedStore> open_own_file(const Home& own, uint64_t domain) {
   if (own.path.empty()) return nullptr;
   return std::make_shared<BoundedStore>(open_file(Kind::kOwnFile, own, domain),
                                         Patience{.to_let_go = 1s});

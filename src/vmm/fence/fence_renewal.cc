@@ -89,22 +89,16 @@ Result<> Fence::renew() {
 
 // Storage that hangs must not hold up a guest's stop, so it is read without the mutex.
 bool Fence::suspects_later_run() {
-  struct Image {
-    std::string path;
-    uint32_t key;
-    OwnEntry entry;
-  };
-  std::vector<Image> images;
+  std::vector<std::pair<std::string, OwnEntry>> images;
   {
     ScopedLock lock(mutex_);
     for (const Place& place : places_) {
       if (state_ == State::kRunning && place.file->kind() == Kind::kImage && !holds(place))
-        images.push_back({place.file->path(), place.file->stored_key(vm_), place.entry});
+        images.emplace_back(place.file->path(), place.entry);
     }
   }
-  std::erase_if(images, [this](Image& image) {
-    const Mark mark = MarkFile(Kind::kImage, image.path).peek();
-    return !image.entry.follow(mark.with_keys_swapped(vm_, image.key));
+  std::erase_if(images, [](auto& image) {
+    return !image.second.follow(MarkFile(Kind::kImage, image.first).peek());
   });
   if (images.empty()) return false;
   ScopedLock lock(mutex_);

@@ -193,14 +193,6 @@ Mark Mark::only_copies() const {
   return copies;
 }
 
-Mark Mark::with_keys_swapped(uint32_t one, uint32_t other) const {
-  Mark swapped = *this;
-  for (Entry& entry : swapped.entries_) {
-    if (entry.vm == one || entry.vm == other) entry.vm ^= one ^ other;
-  }
-  return swapped;
-}
-
 uint32_t Mark::count_copies(uint32_t vm) const {
   const Mark copies = only_copies();
   const Entry* entry = copies.latest(vm);

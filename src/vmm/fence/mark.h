@@ -95,9 +95,6 @@ class Mark {
   // What is left without the entries that tell of no run or pause.
   Mark only_copies() const;
 
-  // The mark in which those two VMs have each other's entries.
-  Mark with_keys_swapped(uint32_t one, uint32_t other) const;
-
   // It rises with each copy of the VM that is added.
   uint32_t count_copies(uint32_t vm) const;
   // What note_below() was last told, if that was of this state.

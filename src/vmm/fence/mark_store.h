@@ -19,9 +19,7 @@ class MarkStore {
   virtual ~MarkStore() = default;
 
   Kind kind() const { return kind_; }
-  virtual const std::string& path() const { return path_; }
-  // The key under which the storage has that VM. See PinnedStore, which passes each call on.
-  virtual uint32_t stored_key(uint32_t vm) const { return vm; }
+  const std::string& path() const { return path_; }
   // Whether the path names a file, which stays open while the lock is held.
   virtual bool is_file() const = 0;
   // It changes when another image gets this path. It is 0 if it is not known.
@@ -72,6 +70,8 @@ class MarkStore {
   // Makes a run that was just noted final: it outlasts a crash of this host.
   virtual Result<> flush() = 0;
   // One that is no file can tell after probe() too, without the lock.
+  // Follows the write that notes a run. See DomainStore, which passes each other call on.
+  virtual Result<> note_run_under_this_name() { return {}; }
   virtual bool is_reserved(uint32_t vm) = 0;
   // Whether it could be locked and written.
   virtual Result<> check_is_sound() const = 0;

@@ -119,6 +119,7 @@ Result<> Fence::note_run_at(Place& place, Flush flush) const {
     place.entry.note_run(mark);
     if (place.is_lent) mark.note_loan(vm_);
   });
+  if (noted && domain_ != 0) noted = place.file->note_run_under_this_name();
   if (noted && flush == Flush::kAtOnce) noted = flush_at(place);
   note_if_run_is_owed(place, noted.has_value());
   // Locks that appear later are another QEMU's.

@@ -8,8 +8,8 @@
 
 #include "base/synchronized.h"
 #include "os/side_by_side.h"
-#include "vmm/fence/key_table.h"
-#include "vmm/fence/pinned_store.h"
+#include "vmm/fence/domain_store.h"
+#include "vmm/fence/name_table.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/image.h"
 
@@ -46,23 +46,34 @@ Result<std::shared_ptr<RbdImage>> find_image(const std::string& path) {
   });
 }
 
-// The second key is never set.
-fence::RbdStrings keys_of_table() { return {"pageferry.keys", "pageferry.keys.unused"}; }
+class LastNameInRbd final : public fence::LastName {
+ public:
+  LastNameInRbd(std::string path, uint64_t domain) : path_(std::move(path)), domain_(domain) {}
 
-// A table that cannot be written costs only the guard against a later change of name.
-Result<fence::Pin> pin_in_rbd(fence::MarkStore::Kind kind, const fence::Pin& own, uint64_t domain) {
-  const std::shared_ptr<RbdImage> image = PF_TRY(find_image(own.path));
-  for (;;) {
-    const fence::RbdStrings before = PF_TRY(image->get(keys_of_table()));
-    fence::KeyTable table(before.mark);
-    const fence::KeyTable::Keys keys = table.enter(domain, own.key);
-    const fence::Pin pin{own.path, keys.key, keys.name_is_taken};
-    if (table.bytes() == before.mark || kind != fence::MarkStore::Kind::kImage) return pin;
-    const Result<bool> replaced =
-        image->replace(keys_of_table(), before, {table.bytes(), before.clients});
-    if (!replaced || *replaced) return pin;
+  Lookup<fence::Home> find() override {
+    const std::shared_ptr<RbdImage> image = PF_TRY(find_image(path_));
+    const fence::RbdStrings values = PF_TRY(image->get(keys_));
+    const std::optional<uint32_t> key = fence::NameTable(values.mark).last_key_of(domain_);
+    if (!key) return std::nullopt;
+    return fence::Home{path_, *key};
   }
-}
+
+  Result<> note_run(const fence::Home& own) override {
+    const std::shared_ptr<RbdImage> image = PF_TRY(find_image(path_));
+    for (;;) {
+      const fence::RbdStrings before = PF_TRY(image->get(keys_));
+      fence::NameTable table(before.mark);
+      table.note_run(domain_, own.key);
+      if (PF_TRY(image->replace(keys_, before, {table.bytes(), before.clients}))) return {};
+    }
+  }
+
+ private:
+  // The second stays empty.
+  const fence::RbdStrings keys_{"pageferry.names", "pageferry.names.unused"};
+  const std::string path_;
+  const uint64_t domain_;
+};
 
 }  // namespace
 
@@ -70,13 +81,13 @@ std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
                                                  const std::string& path, uint32_t vm,
                                                  uint64_t domain) {
   if (!path.starts_with("rbd:")) return nullptr;
-  auto open = [kind, path](const fence::Pin& pin) {
-    return std::make_unique<fence::RbdMark>(kind, path, pin.key,
+  auto open = [kind, path](const fence::Home& home) {
+    return std::make_unique<fence::RbdMark>(kind, path, home.key,
                                             [path] { return find_image(path); });
   };
-  if (domain == 0) return open({path, vm});
-  auto find = [kind, domain](const fence::Pin& own) { return pin_in_rbd(kind, own, domain); };
-  return std::make_unique<fence::PinnedStore>(kind, fence::Pin{path, vm}, find, open);
+  if (domain == 0 || kind == fence::MarkStore::Kind::kBackingImage) return open({path, vm});
+  return std::make_unique<fence::DomainStore>(kind, fence::Home{path, vm},
+                                              std::make_unique<LastNameInRbd>(path, domain), open);
 }
 
 void call_after_opening_rbd(void (*call)(const std::string& path)) { after_opening = call; }
@@ -84,12 +95,8 @@ void call_after_opening_rbd(void (*call)(const std::string& path)) { after_openi
 bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain) {
   const Result<std::shared_ptr<RbdImage>> image = find_image(path);
   if (!image) return false;
-  Result<fence::Pin> pin = fence::Pin{path, vm};
-  if (domain != 0) pin = pin_in_rbd(fence::MarkStore::Kind::kBackingImage, *pin, domain);
-  auto may_have = [&](uint32_t key) {
-    return (*image)->get(fence::RbdRecord::keys_of(key)) != fence::RbdStrings();
-  };
-  return !pin || may_have(pin->key) || (pin->key != vm && may_have(vm));
+  return (*image)->get(fence::RbdRecord::keys_of(vm)) != fence::RbdStrings() ||
+         (domain != 0 && !LastNameInRbd(path, domain).find().is_absent());
 }
 
 uint64_t identify_rbd_image(const std::string& path) {

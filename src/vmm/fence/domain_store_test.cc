@@ -4,7 +4,7 @@
 #include "os/poll_until.h"
 #include "os/scratch_dir.h"
 #include "vmm/fence/fence.h"
-#include "vmm/fence/key_table.h"
+#include "vmm/fence/name_table.h"
 
 namespace pageferry::fence {
 namespace {
@@ -15,11 +15,11 @@ class RenamedDomainTest : public testing::TestWithParam<bool> {
  protected:
   bool has_directory() const { return GetParam(); }
 
-  // Without a domain, it is a VMM that keeps no pin, as that of fa98b1fa.
-  std::unique_ptr<Fence> vmm(const std::string& name, uint64_t ticket, bool pins = true) {
+  // Without a domain, it is a VMM that keeps no record of names, as that of fa98b1fa.
+  std::unique_ptr<Fence> vmm(const std::string& name, uint64_t ticket, bool follows_uuid = true) {
     auto fence = std::make_unique<Fence>(name, ticket, Fence::ImageLocks::kOurs,
                                          has_directory() ? storage_.path().native() : "", nullptr,
-                                         pins ? ticket : 0);
+                                         follows_uuid ? ticket : 0);
     if (!has_directory()) fence->set_disks({image_});
     return fence;
   }
@@ -62,13 +62,13 @@ TEST_P(RenamedDomainTest, AnotherDomainMayTakeItsFormerName) {
 
 TEST_P(RenamedDomainTest, ADomainThatKeepsItsNameKeepsTheKeyOfEarlierReleases) {
   const std::unique_ptr<Fence> first = start_first();
-  EXPECT_FALSE(vmm("db1", kDomain, /*pins=*/false)->start());
+  EXPECT_FALSE(vmm("db1", kDomain, /*follows_uuid=*/false)->start());
 }
 
-TEST_P(RenamedDomainTest, ItAndAVmmWithoutPinsStillHeedEachOther) {
+TEST_P(RenamedDomainTest, ItAndAVmmThatGoesByNamesAloneHeedEachOther) {
   start_first()->handle_stop();
   const std::unique_ptr<Fence> renamed = vmm("db2", kDomain);
-  const std::unique_ptr<Fence> older = vmm("db2", kDomain, /*pins=*/false);
+  const std::unique_ptr<Fence> older = vmm("db2", kDomain, /*follows_uuid=*/false);
   ASSERT_TRUE(renamed->start());
   EXPECT_FALSE(older->start());
   renamed->handle_stop();
@@ -76,22 +76,31 @@ TEST_P(RenamedDomainTest, ItAndAVmmWithoutPinsStillHeedEachOther) {
   EXPECT_FALSE(vmm("db2", kDomain)->start());
 }
 
-INSTANTIATE_TEST_SUITE_P(InAnImageOrADirectory, RenamedDomainTest, testing::Bool());
-
-TEST(KeyTable, OnlyTheFirstNameOfADomainThatHasAnotherNowIsTaken) {
-  KeyTable table("");
-  for (const uint32_t name : {11, 13, 15}) EXPECT_EQ(table.enter(kDomain, name).key, 11);
-  EXPECT_EQ(KeyTable(table.bytes()).enter(kOtherDomain, 13).key, 13);
-  EXPECT_NE(KeyTable(table.bytes()).enter(kOtherDomain, 11).key, 11);
-  table.enter(kDomain, 11);
-  EXPECT_EQ(table.enter(kOtherDomain, 11).key, 11);
+TEST_P(RenamedDomainTest, TheOtherDomainMayAlsoBeTheFirstToStart) {
+  start_first()->handle_stop();
+  const std::unique_ptr<Fence> other = vmm("db1", kOtherDomain);
+  ASSERT_TRUE(other->start());
+  EXPECT_TRUE(vmm("db2", kDomain)->start());
+  EXPECT_TRUE(other->renew());
 }
 
-TEST(KeyTable, ItForgetsTheOldestDomainsAndStaysWithinItsSize) {
-  KeyTable table("");
-  for (uint64_t domain = 1001; domain < 1100; ++domain) EXPECT_EQ(table.enter(domain, 11).key, 11);
-  EXPECT_EQ(table.bytes().size(), KeyTable::kMostBytes);
-  EXPECT_EQ(KeyTable(table.bytes()).enter(1099, 13).key, 11);
+TEST_P(RenamedDomainTest, AStartThatIsOnlyTriedLeavesTheOtherNamesCopyFresh) {
+  const std::unique_ptr<Fence> first = start_first();
+  first->handle_stop();
+  const std::unique_ptr<Fence> second = vmm("db2", kDomain);
+  ASSERT_TRUE(second->take());
+  second->let_go();
+  EXPECT_TRUE(first->start());
+}
+
+INSTANTIATE_TEST_SUITE_P(InAnImageOrADirectory, RenamedDomainTest, testing::Bool());
+
+TEST(NameTable, ItForgetsTheOldestDomainsAndStaysWithinItsSize) {
+  NameTable table("");
+  for (uint32_t domain = 1001; domain < 1100; ++domain) table.note_run(domain, domain + 1);
+  EXPECT_EQ(table.bytes().size(), NameTable::kMostBytes);
+  EXPECT_EQ(NameTable(table.bytes()).last_key_of(1099), 1100);
+  EXPECT_EQ(table.last_key_of(1001), std::nullopt);
 }
 
 }  // namespace
