@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (166), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (70).
+By area: [fleet](fleet/README.md) (169), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (70).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -26,6 +26,7 @@ By area: [fleet](fleet/README.md) (166), [libvirt](libvirt/README.md) (80), [own
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
 - [Zeroing 1 GiB pages for one VM stalls the faults of another](transfer/zeroing-stalls-another-vm.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
+- [A host kept its grant without end for an instance that was soft-deleted during the patch](fleet/grant-kept-for-a-soft-deleted-instance.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): partly fixed.
 - [A silent destination passed for one that had the domain](fleet/silence-passed-for-a-completed-postcopy.md): partly fixed.
@@ -62,6 +63,9 @@ By area: [fleet](fleet/README.md) (166), [libvirt](libvirt/README.md) (80), [own
 - [A base with the same data kept a VM on its host](qemu/identical-base-is-refused.md): partly fixed.
 - [A copy of the top image alone landed on another base](qemu/incremental-copy-landed-on-another-base.md): partly fixed.
 - [A VM was moved onto another volume of the same size](qemu/moved-onto-another-volume.md): partly fixed.
+- [A retry resumed a domain on an old copy of its disk](qemu/retry-resumed-on-an-old-copy.md): partly fixed.
+- [A base that was written by AIO or a mapping passed for touched](qemu/silent-write-passed-for-a-touch.md): partly fixed.
+- [A dry run promised a move that its deadline failed](reporting/dry-run-ignored-the-deadline.md): partly fixed.
 - [No alert fired for a lost VM whose source said `unknown`](reporting/no-alert-for-an-unknown-ending.md): partly fixed.
 - [An agent that starts without a move's record forgets its ending](reporting/start-without-a-record-forgets-an-ending.md): partly fixed.
 - [An order said "stays at the source" of a domain that moved or was lost](reporting/unanswered-libvirtd-meant-no.md): partly fixed.

@@ -7,6 +7,7 @@
 | [The guide to OpenStack changes nothing in a configuration from b1b81e6d](guide-edits-nothing-on-an-upgraded-host.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
+| [A host kept its grant without end for an instance that was soft-deleted during the patch](grant-kept-for-a-soft-deleted-instance.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A port is bound back to the old host just after `mend-record` has run](port-rebound-after-the-repair.md) | partly fixed |
 | [A silent destination passed for one that had the domain](silence-passed-for-a-completed-postcopy.md) | partly fixed |
@@ -100,6 +101,7 @@
 | [A move was not counted if it ended while its rollout was aborted](moves-of-an-aborted-rollout-were-not-counted.md) | fixed |
 | [A namesake's move passed for one whose id no planner had heard](namesake-passes-for-an-unheard-move.md) | fixed |
 | [The planner reached no Nova at an IPv6 address that has a letter](no-nova-at-an-ipv6-address.md) | fixed |
+| [On Debian 13, a planner did not start on a kernel without IPv6](no-planner-without-ipv6.md) | fixed |
 | [A daemon did not connect again after its clock was set back](no-reconnection-after-a-step.md) | fixed |
 | [An old disk opens an abandoned move again, which blocks a drain and a reboot](old-disk-opens-an-abandoned-move.md) | fixed |
 | [An old disk brought back a grant that had been given back](old-disk-revives-a-grant.md) | fixed |
@@ -170,3 +172,4 @@
 | [A drain's watch took a later drain for its own](watch-takes-a-later-drain-for-its-own.md) | fixed |
 | [The kernel's write tracking was believed unless a VMM said otherwise](write-tracking-believed-unasked.md) | fixed |
 | [One wrong clock hid a lost VM from a drain or a rollout](wrong-clock-hid-a-loss.md) | fixed |
+| [A host that had yielded its turn never got another, and was not named](yielded-host-never-got-a-turn.md) | fixed |

@@ -10,6 +10,8 @@
 | [A base with the same data kept a VM on its host](identical-base-is-refused.md) | partly fixed |
 | [A copy of the top image alone landed on another base](incremental-copy-landed-on-another-base.md) | partly fixed |
 | [A VM was moved onto another volume of the same size](moved-onto-another-volume.md) | partly fixed |
+| [A retry resumed a domain on an old copy of its disk](retry-resumed-on-an-old-copy.md) | partly fixed |
+| [A base that was written by AIO or a mapping passed for touched](silent-write-passed-for-a-touch.md) | partly fixed |
 | [A disk's backend that connected in the pause wrote zeros over the guest's data](backend-connected-in-the-pause.md) | fixed |
 | [A vhost-user backend that restarted in precopy left stale memory](backend-restart-lost-its-log.md) | fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
@@ -77,7 +79,6 @@
 | [A move that was refused spoilt the checkpoints of the domain that stayed](refused-domain-lost-its-checkpoints.md) | fixed |
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
-| [A retry resumed a domain on an old copy of its disk](retry-resumed-on-an-old-copy.md) | fixed |
 | [QEMU aborted if the room for its threads was taken in the pause](room-for-threads-was-taken.md) | fixed |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
 | [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |
@@ -86,7 +87,6 @@
 | [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | fixed |
 | [A second QEMU wrote into a running VM's memory before it was refused](second-qemu-wrote-a-memory-file.md) | fixed |
 | [Settings that could not be put back at once never were](settings-never-put-back.md) | fixed |
-| [A base that was written by AIO or a mapping passed for touched](silent-write-passed-for-a-touch.md) | fixed |
 | [A smartcard made the stopped source write guest memory](smartcard-wrote-memory-after-the-save.md) | fixed |
 | [A user's `stop` just before the move's own aborted QEMU](stop-raced-the-save.md) | fixed |
 | [A `stop` during the switchover was undone](stop-was-undone.md) | fixed |
