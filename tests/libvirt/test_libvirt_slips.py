@@ -49,5 +49,5 @@ def test_a_kept_domain_does_not_come_back_on_another_disk(cloud):
     await_domain(cloud, beta, wrong)
     alpha.agent.retry("db1")
     wait_until(lambda: "neither the VM's file" in beta.domain_log("db1"), "the load to fail")
-    beta.virsh("destroy", "db1")
+    wait_until(lambda: not beta.virsh("list", "--name"), "that QEMU to exit")
     bring_back(domain, alpha, beta)
