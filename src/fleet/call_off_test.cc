@@ -72,6 +72,17 @@ TEST_F(OrderedMoves, ALossCallsOffAllThatAreStillInPrecopyToThatHost) {
   EXPECT_THAT(moving(), IsEmpty());
 }
 
+TEST_F(OrderedMoves, AnAgentThatCannotCancelIsOrderedOnlyTwoToOneHost) {
+  hosts_.at("a").report.mutable_facts()->set_obeys_cancel(false);
+  pass();
+  drain("a");
+  pass();
+  ASSERT_THAT(moving(), SizeIs(2));
+  end_move("a", moving().begin()->first, v1::OUTCOME_COMPLETED);
+  pass(2s);
+  ASSERT_THAT(moving(), SizeIs(2));
+}
+
 TEST_F(OrderedMoves, OneThatAnOperatorHasBegunIsNotCalledOff) {
   ASSERT_TRUE(cell_->cordon("b"));
   hosts_.at("a").report.mutable_vms(0)->set_state(v1::Vm::STATE_LEAVING);

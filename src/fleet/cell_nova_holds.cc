@@ -17,17 +17,37 @@ constexpr int kChangesThatProveAHeartbeat = 2;
 // Hosts that take turns in vain may move the same instances each time, so they do it ever less
 // often.
 constexpr Duration kLongestRest = 1h;
+// A request waits for 3 s, and the packaged reboot agent then pauses for 5.
+constexpr Duration kMostBetweenRequests = 15s;
+// Nova writes a migration's progress down every 5 s.
+constexpr Duration kMostTimeWithoutProgress = 5min;
 constexpr const char* kNoAnswerYet = "Nova has yet to answer";
 
 bool has_domain(const Host& host, const std::string& domain) {
   return host.find(domain) != nullptr;
 }
 
+// A move that the host's agent reports has a status and limits of its own.
+void note_progress(Host& host, const NovaHost& answer, Instant now) {
+  const auto before = std::exchange(host.nova->progress, {});
+  for (const NovaMigration& m : answer.migrations) {
+    if (!is_copying(m)) continue;
+    const auto was = before.find(m.instance.id);
+    const bool stands_still =
+        was != before.end() && was->second.updated_at == m.updated_at &&
+        std::ranges::count(host.migrations, m.instance.domain, &v1::Migration::vm) == 0;
+    host.nova->progress.insert(
+        {m.instance.id, {m.updated_at, stands_still ? was->second.at : now}});
+  }
+}
+
 // Whether libvirt is copying that instance, or another that it waits for.
 bool is_getting_on(const Host& host, const NovaHost& answer, const NovaInstance& instance) {
   auto is_copied = [&](const NovaMigration& m) {
     return answer.service.is_up && is_copying(m) && m.instance.has_task &&
-           (m.is_incoming || has_domain(host, m.instance.domain));
+           (m.is_incoming || has_domain(host, m.instance.domain)) &&
+           host.nova->answered_at <=
+               host.nova->progress.at(m.instance.id).at + kMostTimeWithoutProgress;
   };
   auto own = std::ranges::find(answer.migrations, instance.id,
                                [](const NovaMigration& m) { return m.instance.id; });
@@ -83,6 +103,7 @@ void Cell::note_waits(Host& host, const NovaHost& answer) {
   NovaRecord& record = *host.nova;
   const auto before = std::exchange(record.waits, {});
   record.obstacle.clear();
+  note_progress(host, answer, now_);
   auto note = [&](const std::string& domain, const NovaHold& hold, bool is_elsewhere = false) {
     if (hold.kind == kNone || record.waits.contains(domain)) return;
     const auto was = before.find(domain);
@@ -174,7 +195,8 @@ bool Cell::has_nova_answered(const std::string& name) const {
 }
 
 // A request needs an errand that has begun after it. A slow Nova outlasts each request, so one that
-// follows an unanswered one makes do with an errand that began after that, and ends after this.
+// follows an unanswered one makes do with an errand that began after that. The errand must end
+// after this request, unless the last one is recent: its end then fell into the client's pause.
 Result<bool> Cell::check_nova_lets_reboot(Host& host, uint64_t ticket) {
   std::string wait = awaited_of_nova(host);
   if (host.nova) {
@@ -182,7 +204,9 @@ Result<bool> Cell::check_nova_lets_reboot(Host& host, uint64_t ticket) {
     NovaRecord::Question& question = record.question;
     if (wait.empty() && question.ticket < ticket) {
       if (!question.is_open) question.round = wanted_nova_round_ = nova_round_ + 1;
-      question = {ticket, std::max(question.round, record.answered + 1), true};
+      if (now_ > question.asked_at + kMostBetweenRequests)
+        question.round = std::max(question.round, record.answered + 1);
+      question = {ticket, question.round, now_, true};
     }
     if (wait.empty() && record.answered < question.round) return false;
     question.is_open = false;

@@ -55,6 +55,7 @@ struct NovaMigration {
   NovaInstance instance;
   std::string status;  // As in "running".
   bool is_incoming = false;
+  std::string updated_at = {};  // This text changes as the copy gets on.
 };
 
 enum class NovaChange { kDisable, kEnable, kMove };
@@ -129,10 +130,16 @@ struct NovaRecord {
     bool is_obstacle = false;   // It is not expected to end by itself.
     std::string why;
   };
+  // When a migration that is copying was last seen to get on.
+  struct Progress {
+    std::string updated_at;
+    Instant at;
+  };
   // What the latest request for a reboot needs of Nova.
   struct Question {
     uint64_t ticket = 0;
     uint64_t round = 0;
+    Instant asked_at;
     bool is_open = false;  // No request has been told the answer.
   };
 
@@ -149,6 +156,7 @@ struct NovaRecord {
   std::map<std::string, Move> moves;       // By instance.
   // The domains whose latest move Nova has not begun, and why.
   std::map<std::string, std::string> unplaced;
+  std::map<std::string, Progress> progress;  // By instance.
   Pulse pulse;
   int64_t yielded_in = 0;  // The start of the latest rollout in which it has given a turn back.
   Instant yielded_at;

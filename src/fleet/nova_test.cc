@@ -538,6 +538,21 @@ TEST_F(UnderNova, ANovaThatOutlastsEachRequestStillGetsAHostRebooted) {
   EXPECT_TRUE(cell_->grant_reboot("b", ticket).value());
 }
 
+TEST_F(UnderNova, AnAnswerThatComesBetweenTwoRequestsCountsOnlyIfTheyAreClose) {
+  drain_b();
+  auto miss_the_answer = [&](Duration pause) {
+    ASSERT_FALSE(CellTest::may_reboot("b"));
+    carry_errands();
+    for (; pause > 0s; pause -= 1s) pass(1s);
+  };
+  miss_the_answer(1min);
+  EXPECT_FALSE(CellTest::may_reboot("b"));
+  for (const char* occasion : {"before the grant", "before the reboot"}) {
+    miss_the_answer(5s);
+    EXPECT_TRUE(CellTest::may_reboot("b")) << occasion;
+  }
+}
+
 TEST_F(UnderNova, AStartThatWaitsForANovaComputeThatThePatchHasStoppedDoesNotPreventTheReboot) {
   nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
   drain_b();
@@ -774,6 +789,18 @@ TEST_F(UnderNova, AMoveThatNovaNeverBeginsIsNamedAndLetsTheNextGo) {
   rounds(40);
   EXPECT_THAT(held_up(), ElementsAre("a"));
   EXPECT_THAT(status().departures(0).problem(), HasSubstr("big there, as MIGRATING"));
+  EXPECT_THAT(asked_, ElementsAre("big", "small"));
+}
+
+TEST_F(UnderNova, ARunningMoveIsNamedAndLetsTheNextGoOnlyOnceItStandsStill) {
+  start_with_the_turn_of_a();
+  nova_["a"].instances.front() = {"big", "big", "MIGRATING", true, true};
+  nova_["a"].migrations = {{nova_["a"].instances.front(), "running"}};
+  for (int i = 0; i < 10; ++i, rounds(30)) nova_["a"].migrations.front().updated_at += "+";
+  EXPECT_THAT(held_up(), IsEmpty());
+  EXPECT_THAT(asked_, ElementsAre("big"));
+  rounds(200);
+  EXPECT_THAT(held_up(), ElementsAre("a"));
   EXPECT_THAT(asked_, ElementsAre("big", "small"));
 }
 

@@ -8,6 +8,6 @@ The planner now cancels its own moves that have sent nothing, once their source 
 The command answers once the agents have taken those orders. A cancelled move is no failure. A move's claim says whether a planner ordered it, so a later planner calls it off too, and leaves an operator's own alone.
 
 We did not order only two at a time: each next move would then start its VMM while the link is idle, and a drain of small VMs would be slower. We did not measure that.
-An agent of fa98b1fa ignores the order. A move that gets its turn while the order is on its way is cancelled too, unless it has been handed over by then.
+An agent of fa98b1fa ignores the order, and so [is ordered fewer moves](older-agent-sent-all-to-a-crashing-host.md). A move that gets its turn while the order is on its way is cancelled too, unless it has been handed over by then.
 
 `src/fleet/call_off_test.cc` and `tests/fleet/test_waiting_moves.py` show it.

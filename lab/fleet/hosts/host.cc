@@ -22,6 +22,7 @@ Host::Host(World& world, const nlohmann::json& plan, Credentials credentials)
     : world_(world), credentials_(std::move(credentials)) {
   facts_.set_rack(plan.at("rack").get<std::string>());
   facts_.set_address(name_);
+  facts_.set_obeys_cancel(true);  // So the planner orders as many moves as of a real agent.
   facts_.set_link_gbit(Links::kRate.as_gbit());
   for (const nlohmann::json& pool : plan.at("pools")) read_size(pool, *facts_.add_pools());
   for (const nlohmann::json& spec : plan.at("vms")) {

@@ -39,6 +39,7 @@ Result<v1::HostFacts> fixed_facts(const Config& config, const std::string& name)
     facts.set_kernel(printable(fmt::format("{} {}", system.release, system.version)));
   facts.set_rack(fleet.rack);
   facts.set_ties_ids_to_vmms(true);
+  facts.set_obeys_cancel(true);
   facts.set_address(
       join_host_port(fleet.address.empty() ? name : fleet.address, config.link.urgent_port));
   facts.set_bulk_port(config.link.bulk_port);

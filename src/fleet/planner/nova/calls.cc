@@ -185,8 +185,8 @@ Result<std::vector<NovaMigration>> list_migrations(Api& api, const std::string& 
     if (is_over(status) || !seen.emplace(instance, status).second) continue;
     const Json server = PF_TRY(get_server(api, instance));
     if (!server.is_null())
-      migrations.push_back(
-          {instance_of(server), status, text_in(migration, "dest_compute") == host});
+      migrations.push_back({instance_of(server), status, text_in(migration, "dest_compute") == host,
+                            text_in(migration, "updated_at")});
   }
   return migrations;
 }
