@@ -11,6 +11,7 @@ from rig import wait_until
 from rig.units import MiB
 from support import own_tmpfs
 from support.counting import Counting
+from support.fleets import happens
 from support.qemu.log import Move
 
 pytestmark = pytest.mark.heavy
@@ -63,5 +64,6 @@ def test_holes_within_huge_pages_are_not_filled_after_the_move(rig, a, b, qemu, 
     wait_until(lambda: huge_bytes(arriving) >= 2 * MiB, "the whole page to be mapped", every=0.05)
     wait_until(lambda: "pf-huge" not in thread_names(arriving), "the library to finish")
     grown = (os.fstat(arriving.memory.fileno()).st_blocks - held) * 512
-    # The kernel may fill holes at either end, and counts that a moment later.
-    wait_until(lambda: grown <= collapsed_by_khugepaged() - collapsed, "khugepaged to count it")
+    # The kernel may fill holes at either end, and counts that a moment later. Its next round must
+    # not be waited for, since that would excuse any growth.
+    assert happens(lambda: grown <= collapsed_by_khugepaged() - collapsed, 2)

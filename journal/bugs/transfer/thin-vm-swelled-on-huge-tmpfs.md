@@ -17,6 +17,6 @@ Any other VM is written through a mapping with `MADV_NOHUGEPAGE`, and the librar
 
 **Cost.** A VM with scattered holes has fewer huge pages after its move, until khugepaged makes them. So has any thin VM that comes from an agent of version 10, which does not tell where its holes are. A source of a thin VM makes a `cachestat()` call for each 2 MiB with data as a move begins.
 
-**What is left.** A destination VMM that still has the library of fa98b1fa fills the holes after the move, as far as there is room. The host's khugepaged may fill them too, as it may at the source. The test on QEMU failed 3 of about 150 runs until it allowed for what khugepaged has counted.
+**What is left.** A destination VMM that still has the library of fa98b1fa fills the holes after the move, as far as there is room. The host's khugepaged may fill them too, as it may at the source. The test on QEMU failed 3 of about 150 runs until it allowed for what khugepaged has counted. It first waited for that count, which the whole host feeds, and an independent test showed that it then passed on the programs of fa98b1fa. It now allows only 2 s, and fails there again. A round of khugepaged within that time can still excuse the bug.
 
 **Tests.** `test_scattered_blocks_take_no_huge_pages`, and `test_holes_within_huge_pages_are_not_filled_after_the_move` on QEMU. `test_what_the_guest_has_touched_is_mapped_by_huge_pages` shows the usual VM.
