@@ -196,21 +196,23 @@ bool Cell::has_nova_answered(const std::string& name) const {
 
 // A request needs an errand that has begun after it. A slow Nova outlasts each request, so one that
 // follows an unanswered one makes do with an errand that began after that. The errand must end
-// after this request, unless the last one is recent: its end then fell into the client's pause.
+// after this request, unless its end and the last request are both recent: that request then could
+// not use it.
 Result<bool> Cell::check_nova_lets_reboot(Host& host, uint64_t ticket) {
   std::string wait = awaited_of_nova(host);
   if (host.nova) {
     NovaRecord& record = *host.nova;
     NovaRecord::Question& question = record.question;
     if (wait.empty() && question.ticket < ticket) {
-      if (!question.is_open) question.round = wanted_nova_round_ = nova_round_ + 1;
-      if (now_ > question.asked_at + kMostBetweenRequests)
+      if (!question.is_open) question.round = nova_round_ + 1;
+      if (now_ > std::min(question.asked_at, record.answered_at) + kMostBetweenRequests)
         question.round = std::max(question.round, record.answered + 1);
+      wanted_nova_round_ = std::max(wanted_nova_round_, question.round);
       question = {ticket, question.round, now_, true};
     }
     if (wait.empty() && record.answered < question.round) return false;
-    question.is_open = false;
     if (wait.empty()) wait = unfinished_work(record, goal_of(mark_of(intent_, host.name)));
+    if (!wait.empty()) question.is_open = false;
   }
   if (!wait.empty()) return fail(Error::Kind::kRefused, "{}", wait);
   return true;

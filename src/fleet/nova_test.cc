@@ -553,6 +553,19 @@ TEST_F(UnderNova, AnAnswerThatComesBetweenTwoRequestsCountsOnlyIfTheyAreClose) {
   }
 }
 
+TEST_F(UnderNova, AnAnswerThatComesTooLateForOneRequestToFinishServesTheNext) {
+  drain_b();
+  const uint64_t ticket = cell_->ask_to_reboot("b").value();
+  for (int i = 0; i < 20 && !may_hold_grant(mark_of(cell_->intent(), "b")); ++i) {
+    pass(50ms);
+    carry_errands();
+    ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
+  }
+  for (int i = 0; i < 5; ++i) pass(1s);
+  EXPECT_TRUE(CellTest::may_reboot("b"));
+  EXPECT_FALSE(CellTest::may_reboot("b"));
+}
+
 TEST_F(UnderNova, AStartThatWaitsForANovaComputeThatThePatchHasStoppedDoesNotPreventTheReboot) {
   nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
   drain_b();
@@ -591,7 +604,7 @@ TEST_F(UnderNova, AGrantThatNobodyHasHeardOfGoesBackForAnObstacle) {
     carry_errands();
     ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
   }
-  rounds();
+  rounds(10);
   ASSERT_TRUE(hosts_.at("b").report.granted());
   nova_["b"].instances = {{"third", "third", "SOFT_DELETED"}};
   EXPECT_THAT(ask_to_reboot("b"), HasSubstr("delete it for good"));

@@ -4,8 +4,8 @@
 
 An answer of Nova's counted only if it came in the 3 s for which a request waits. One that came in the reboot agent's 5 s between requests was thrown away, and a round near a multiple of 8 s long always ended there. The reboot agent had to be lucky twice, the second time within two minutes.
 
-A request now also takes an answer that has come since the last one, if that request went unanswered and is at most 15 s old. The errand still began after a request of the same run. The cost is that such an answer is up to 12 s older. Each of the two requests still takes a round of errands, which fa98b1fa's did not.
+A request that follows an unanswered one now also takes the latest answer, if both that request and the answer are at most 15 s old. The errand still began after a request of the same run. The cost is that such an answer is up to 15 s older. Our first try took only an answer that no request had seen, and so lost one that came too late for its request to finish. Each of the two requests still takes a round of errands, which fa98b1fa's did not.
 
 We did not have `ask-planner` repeat at once, since that helps no other client, and keeps one of FleetLock's threads for each waiting host. A client that pauses for over 12 s still needs luck.
 
-`UnderNova.AnAnswerThatComesBetweenTwoRequestsCountsOnlyIfTheyAreClose` failed before the fix.
+`UnderNova.AnAnswerThatComesBetweenTwoRequestsCountsOnlyIfTheyAreClose` and the test after it failed before the fix.
