@@ -81,6 +81,20 @@ def test_namesakes_that_go_by_their_uuids_are_two_domains(rig):
     BareDomain(cloud, disk="", name="web server").start(alpha)
 
 
+@known_issue("a name that looks like a UUID is taken for the domain's UUID")
+def test_a_departure_counts_after_a_rename_between_names_that_look_like_uuids(rig):
+    first, second = (f"00000000-0000-4000-8000-00000000000{digit}" for digit in (1, 2))
+    domain, alpha, beta = unfenced(Cloud(rig), name=first)
+    domain.move(alpha, beta).by_pageferry()
+    wait_until(lambda: not alpha.virsh("list", "--name"), "the source's QEMU to end")
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    with contextlib.suppress(VirshError):
+        domain.start(alpha, name=second)
+    assert beta.virsh("domstate", first) == "running"
+    with the_known_issue():
+        assert not alpha.virsh("list", "--name", "--state-running")
+
+
 def test_a_record_that_qemu_cannot_read_is_left_to_the_agent(rig):
     domain, alpha, beta = unfenced(cloud := Cloud(rig))
     domain.move(alpha, beta).by_pageferry()

@@ -3,13 +3,16 @@
 import contextlib
 import os
 import random
+import re
 import time
+from pathlib import Path
 
 import pytest
-from fake_vmm import FakeVmm, memfd
+from fake_vmm import RESUME, FakeVmm, memfd
 from rig import shortage, wait_until
 from rig.units import MiB
 from support import AWAITS_VMMS, ENDLESS, own_tmpfs
+from support.known import known_issue, the_known_issue
 from support.relay import Relay
 from support.wire import BLOCK, CHUNK, LANES_PER_CHANNEL, Chunk
 
@@ -120,6 +123,28 @@ def test_scattered_blocks_take_no_huge_pages(rig, a, b, restarts):
         assert a.wait("fake").outcome == "completed"
     assert allocated(arriving) == allocated(leaving)
     assert arriving.read() == leaving.read()
+
+
+@pytest.mark.heavy
+@known_issue("the destination chooses huge pages once, as the move begins")
+def test_blocks_that_are_scattered_during_the_move_take_no_huge_pages(rig, a, b):
+    leaving, arriving = vmm_with([(0, 4 * MiB)]), waiting_in(own_tmpfs(rig, "64m,huge=always"))
+    arriving.hangs_at = RESUME  # The agent then keeps its mappings.
+    assert leaving.attach(a) and arriving.attach(b)
+    move = a.migrate("fake", b, 1000 * ENDLESS).id
+    a.wait(move, lambda now: now.passes > 0)
+    for offset in range(4 * MiB, SIZE, 2 * MiB):
+        leaving.mapping[offset] = 1
+    a.switch_over(move)
+    b.wait(move, lambda now: now.phase == "postcopy" and now.remaining_bytes == 0)
+    assert arriving.read() == leaving.read()
+    mappings = Path(f"/proc/{b.process.pid}/smaps").read_text()
+    flags = re.findall(r"/fake(?: \(deleted\))?\n.*?VmFlags:(.*?)\n", mappings, re.S)
+    assert flags
+    with the_known_issue():
+        assert allocated(arriving) <= 2 * allocated(leaving)
+        # A host that has no huge page free passes that by chance. "nh" is MADV_NOHUGEPAGE.
+        assert any("nh" in words.split() for words in flags)
 
 
 def test_a_frame_waits_for_room_on_its_lane(rig, a, b):

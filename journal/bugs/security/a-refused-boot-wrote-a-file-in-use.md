@@ -24,3 +24,6 @@ A probe is a sample, so a write of less than a chunk can pass. The audit therefo
 **Test.** [test_named_files.py](../../../tests/service/test_named_files.py), with the file emptied and zeroed, and with the agent restarted meanwhile. The test that asks for the VM to arrive is marked as a known issue.
 
 **A bug in the fix,** which its tester found: a sound VM was lost as "written over". A balloon had freed a huge page that the host could not give back, so the agent's mapping broke amid the probes, and the rest were kept as zeros. Once the source's VMM had died, the file's true bytes passed for a change. That was harmless while probes were only hints. They are now read again from the file if the mapping has broken. `AMappingThatBreaksDuringTheProbesChangesNone` shows it.
+
+**Still open,** as that tester also showed: if the refused VMM writes only memory that has been delivered, the VM arrives with every byte right, and the source says `audit stale` and exits with 18. So does fa98b1fa. It takes `PAGEFERRY_TRACKED_WRITES` or a dirty log. `Outgoing::audit` marks the audit of such a file as incomplete, but `verdict()` puts stale blocks first.
+No cure has been tried. The audit could say `unknown` if the VMM has exited, before or during it, and a probe has changed. `test_a_sound_vm_is_not_called_stale_after_a_refused_vmm_has_written_its_file` is marked as a known issue.

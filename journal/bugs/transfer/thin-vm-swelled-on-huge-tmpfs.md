@@ -1,6 +1,6 @@
 # A thin VM took up to 512 times the room that it was admitted for
 
-**Fixed.**
+**Partly fixed.**
 
 Found by an independent test. A VM with 8 MiB of scattered blocks was admitted into a tmpfs of 256 MiB with `huge=always`, filled that, and hung in postcopy. A review found that the library would have filled such holes after the move too.
 
@@ -18,5 +18,8 @@ Any other VM is written through a mapping with `MADV_NOHUGEPAGE`, and the librar
 **Cost.** A VM with scattered holes has fewer huge pages after its move, until khugepaged makes them. So has any thin VM that comes from an agent of version 10, which does not tell where its holes are. A source of a thin VM makes a `cachestat()` call for each 2 MiB with data as a move begins.
 
 **What is left.** A destination VMM that still has the library of fa98b1fa fills the holes after the move, as far as there is room. The host's khugepaged may fill them too, as it may at the source. The test on QEMU failed 3 of about 150 runs until it allowed for what khugepaged has counted. It first waited for that count, which the whole host feeds, and an independent test showed that it then passed on the programs of fa98b1fa. It now allows only 2 s, and fails there again. A round of khugepaged within that time can still excuse the bug.
+
+**Still open,** as the fix's tester showed: blocks that the guest scatters *during* the move. `prepare_memory` chooses huge pages once, from the first Hello, so each later block in a whole hole takes 2 MiB. A VM with 17 MiB of data filled a tmpfs of 64 MiB, and waited in postcopy for memory, as with fa98b1fa.
+No cure has been tried. The destination could change to single blocks once its file holds more than was promised, or a frame brings only a part of a whole hole. `test_blocks_that_are_scattered_during_the_move_take_no_huge_pages` in [test_room.py](../../../tests/transfer/test_room.py) is marked as a known issue. It also looks at the agent's mappings, so that it fails on a host that has no huge page free.
 
 **Tests.** `test_scattered_blocks_take_no_huge_pages`, and `test_holes_within_huge_pages_are_not_filled_after_the_move` on QEMU. `test_what_the_guest_has_touched_is_mapped_by_huge_pages` shows the usual VM.
