@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (169), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (70).
+By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (70).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -45,6 +45,7 @@ By area: [fleet](fleet/README.md) (169), [libvirt](libvirt/README.md) (80), [own
 - [A destination that never ran marks one disk, and the only copy is refused](ownership/half-a-mark.md): partly fixed.
 - [A host boots a VM though another would have said that it runs](ownership/host-has-no-lead.md): partly fixed.
 - [A state that the mark no longer names runs](ownership/mark-forgets-a-state.md): partly fixed.
+- [A namesake's departure took the place of a domain's record](ownership/namesake-took-a-domains-record.md): partly fixed.
 - [A departure by QEMU's own migration left no record](ownership/qemus-departure-left-no-record.md): partly fixed.
 - [QEMU's own stream makes a stale copy fresh](ownership/qemus-stream-makes-a-copy-fresh.md): partly fixed.
 - [The records of departures missed what the last release had done](ownership/records-missed-the-last-releases-moves.md): partly fixed.
@@ -83,3 +84,4 @@ By area: [fleet](fleet/README.md) (169), [libvirt](libvirt/README.md) (80), [own
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](transfer/several-sources-on-a-slowed-link.md): partly fixed.
+- [A thin VM took up to 512 times the room that it was admitted for](transfer/thin-vm-swelled-on-huge-tmpfs.md): partly fixed.

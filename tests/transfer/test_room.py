@@ -14,6 +14,7 @@ from rig.units import MiB
 from support import AWAITS_VMMS, ENDLESS, own_tmpfs
 from support.known import known_issue, the_known_issue
 from support.relay import Relay
+from support.service.shortage import unsanitized
 from support.wire import BLOCK, CHUNK, LANES_PER_CHANNEL, Chunk
 
 SIZE = 32 * MiB
@@ -64,6 +65,7 @@ def test_a_thin_vm_takes_only_its_own_room_in_a_shared_file(rig, a, b):
     assert allocated(arriving) == allocated(leaving)
 
 
+@unsanitized
 def test_zeros_that_cannot_be_punched_fill_no_hole(rig, a, b):
     leaving, arriving = vmm_with(SCATTERED), waiting_in(own_tmpfs(rig, MiB))
     assert leaving.attach(a) and arriving.attach(b)

@@ -110,6 +110,7 @@
 | [Moves from before a rollout paused it](old-moves-pause-a-rollout.md) | fixed |
 | [An old move on a restored disk was called a loss of a later drain](old-open-record-called-a-loss.md) | fixed |
 | [A VM "may have been lost" because its destination's report was late](old-report-makes-a-false-loss.md) | fixed |
+| [An agent of fa98b1fa still sent all of a drain's VMs to a host that lost them](older-agent-sent-all-to-a-crashing-host.md) | fixed |
 | [`uncordon --forget` succeeded under a planner that cannot forget](older-planner-did-not-forget.md) | fixed |
 | [The end of one move of Nova's also ended that instance's next move](one-ending-ends-two-moves-of-nova.md) | fixed |
 | [One host could lock every host out of its cell](one-host-locks-a-cell-out.md) | fixed |
@@ -142,8 +143,10 @@
 | [A rollout ran on over a VM that was lost with its destination](rollout-ran-on-over-a-crashed-destination.md) | fixed |
 | [A rollout ran on over a VM that was only kept](rollout-runs-on-over-a-kept-vm.md) | fixed |
 | [A rollout stood still for ever and named no host](rollout-stood-still-and-named-no-host.md) | fixed |
+| [A migration that Nova left as `running` stopped a rollout in silence](running-move-was-trusted-for-ever.md) | fixed |
 | [A newline in a planner's key file stopped a sound cell](seal-depended-on-line-ends.md) | fixed |
 | [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
+| [With a slow Nova, a grant took minutes, and a host was patched again](slow-nova-kept-a-host-from-its-grant.md) | fixed |
 | [A witness was replaced while its first copy was on its way](slow-witness-was-replaced-at-once.md) | fixed |
 | [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |
 | [A standby took a host's reboots for an outage of the active planner](standby-took-reboots-for-an-outage.md) | fixed |

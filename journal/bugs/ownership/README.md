@@ -15,6 +15,7 @@
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
 | [A state that the mark no longer names runs](mark-forgets-a-state.md) | partly fixed |
+| [A namesake's departure took the place of a domain's record](namesake-took-a-domains-record.md) | partly fixed |
 | [A departure by QEMU's own migration left no record](qemus-departure-left-no-record.md) | partly fixed |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | partly fixed |
 | [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | partly fixed |
@@ -103,7 +104,6 @@
 | [The fence's empty mount point passed for a fence](mount-point-passed-for-a-fence.md) | fixed |
 | [A move back failed while the VM's last VMM there was still exiting](move-back-while-the-last-vmm-exits.md) | fixed |
 | [A move failed just after an RBD volume was plugged again](move-fails-after-a-replug.md) | fixed |
-| [A namesake's departure took the place of a domain's record](namesake-took-a-domains-record.md) | fixed |
 | [The source discarded a whole VM that had never run at the destination](never-run-vm-discarded.md) | fixed |
 | [A VM whose image has no room for a mark is listed as fenced](no-room-for-the-first-mark.md) | fixed |
 | [A VM whose source VMM has died is lost if its one attempt fails](no-second-attempt.md) | fixed |
