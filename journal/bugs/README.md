@@ -51,6 +51,7 @@ By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [own
 - [The records of departures missed what the last release had done](ownership/records-missed-the-last-releases-moves.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [A boot that the fence refuses has already written the running VM's disk](ownership/refused-boot-writes-the-disk.md): partly fixed.
+- [A renamed domain got past the fence and the boot guard](ownership/renamed-domain-ran-twice.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](ownership/retry-missed-a-boot.md): partly fixed.
 - [A QEMU whose guest stands still has no fence](ownership/stopped-qemu-has-no-fence.md): partly fixed.
 - [A lock that the storage has dropped is never taken again](ownership/storage-drops-the-lock.md): partly fixed.

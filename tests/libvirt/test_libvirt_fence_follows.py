@@ -1,14 +1,16 @@
 """The fence follows a domain that changes its name, and knows the images that it has left."""
 
+import contextlib
 import os
 import shutil
 import struct
 
 import pytest
 from ceph import Ceph
-from libvirt import Cloud, Move
+from libvirt import Cloud, Move, VirshError
 from libvirt.host import QEMU_UID
 from rig import wait_until
+from support.known import known_issue, the_known_issue
 from support.libvirt.bare_domain import BareDomain, create_image, file_disk
 
 pytestmark = pytest.mark.heavy
@@ -38,6 +40,18 @@ def test_a_domain_on_rbd_is_not_started_under_its_former_name(rig):
         domain.assert_is_refused(alpha, "another VMM has locked", name=name)
     beta.virsh("destroy", "db2")
     domain.start(alpha)
+
+
+@known_issue("a QEMU reads the domain's last name only once")
+def test_nor_is_one_resumed_that_was_started_paused(rig):
+    cloud, ceph, alpha, beta = with_ceph(rig, "disk")
+    alpha.virsh("create", (domain := BareDomain(cloud, ceph.disk_xml("disk"))).xml(), "--paused")
+    wait_until(lambda: [vm for vm in alpha.agent.vms().values() if vm.presence_id], "it to attach")
+    domain.start(beta, name="db2")
+    with contextlib.suppress(VirshError):
+        alpha.virsh("resume", "db1")
+    with the_known_issue():
+        assert alpha.virsh("domstate", "db1") != "running"
 
 
 def mirror(cloud, host, target):

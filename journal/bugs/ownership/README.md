@@ -21,6 +21,7 @@
 | [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
+| [A renamed domain got past the fence and the boot guard](renamed-domain-ran-twice.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
@@ -127,7 +128,6 @@
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
 | [A `take-back` that the fence refused lost the VM](refused-take-back-loses-the-vm.md) | fixed |
-| [A renamed domain got past the fence and the boot guard](renamed-domain-ran-twice.md) | fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |

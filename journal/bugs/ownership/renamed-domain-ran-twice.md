@@ -1,6 +1,6 @@
 # A renamed domain got past the fence and the boot guard
 
-**Fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. Each is read once, outside the pause, and written at a domain's first run under a name. That falls into the pause if the source has fa98b1fa.
+**Partly fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. Each is read once, outside the pause, and written at a domain's first run under a name. That falls into the pause if the source has fa98b1fa.
 
 Found by an independent test. After `virsh migrate --dname`, the old definition started at the source on the same RBD image. After a plain move, `domrename` at the source did the same. Both hosts listed a fence.
 
@@ -19,6 +19,8 @@ Found by an independent test. After `virsh migrate --dname`, the old definition 
 The second also took the present name's lock, and gave a newcomer a key from its UUID. But the mark was still under the first name, so across releases a stalled QEMU was never paused, and one saved file was restored twice. A newcomer that started first collided with the renamed domain for good, and one that started later had no lock of its name.
 Each of those was a case that fa98b1fa handles. The mistake was to take anything away from the present name. The third fix only adds to what that release does, and is shorter.
 
-**What is left.** Each of these is as with fa98b1fa. A host of that release does not follow a rename. A QEMU reads the record only once, so a boot that waits with `-S` misses a later rename, and a domain that arrived paused under a new name misses a run under the old one. The table holds 32 domains.
+**What is left.** Each of these is as with fa98b1fa. A host of that release does not follow a rename. A QEMU reads the record only once, so a boot that waits with `-S` misses a later rename, and a domain that arrived paused under a new name misses a run under the old one. The table holds 32 domains. The third fix's tester showed the boot that waits, and `test_nor_is_one_resumed_that_was_started_paused` is expected to fail. To read the record at each start would cure it, for one more round trip in every pause on RBD.
+
+That tester also found one case that fa98b1fa handles. Its adapter writes no record, so a new domain that it runs under a renamed one's old name, on a disk that they share, is taken for the renamed one's old copy. The renamed domain is then refused, or makes the other's saved state stale. It takes a rename, a reused name, a shareable disk and a mixed cell, where the old bug took only a rename and ran a VM twice. So the fix stays.
 
 **Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `NameTable`.
