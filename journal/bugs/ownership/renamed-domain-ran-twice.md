@@ -21,6 +21,8 @@ Each of those was a case that fa98b1fa handles. The mistake was to take anything
 
 **What is left.** Each of these is as with fa98b1fa. A host of that release does not follow a rename. A QEMU reads the record only once, so a boot that waits with `-S` misses a later rename, and a domain that arrived paused under a new name misses a run under the old one. The table holds 32 domains. The third fix's tester showed the boot that waits, and `test_nor_is_one_resumed_that_was_started_paused` is expected to fail. To read the record at each start would cure it, for one more round trip in every pause on RBD.
 
+It showed the paused arrival too, and a boot under the old name on the RBD base of a renamed domain, which is reserved only under a name that has run on it. Those two have no test yet.
+
 That tester also found one case that fa98b1fa handles. Its adapter writes no record, so a new domain that it runs under a renamed one's old name, on a disk that they share, is taken for the renamed one's old copy. The renamed domain is then refused, or makes the other's saved state stale. It takes a rename, a reused name, a shareable disk and a mixed cell, where the old bug took only a rename and ran a VM twice. So the fix stays.
 
 **Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `NameTable`.
