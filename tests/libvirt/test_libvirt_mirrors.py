@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 import support.libvirt.libvirt_11
@@ -43,11 +44,11 @@ def create(file, format="qcow2", base=None, pattern=None):
     return file
 
 
-def serve(rig, file):
+def serve(rig, file, *flags):
     """Returns a socket at which that file is a network volume."""
     socket, ready = file.with_suffix(".sock"), file.with_suffix(".pid")
     server = ["qemu-nbd", "-fraw", "-te4", "-xdb1", "-k", socket, "--pid-file", ready, file]
-    rig.adopt(Process(server, rig.directory / "storage.log"))
+    rig.adopt(Process([*server, *flags], rig.directory / "storage.log"))
     wait_until(ready.exists, "the storage")
     socket.chmod(0o666)
     return socket
@@ -173,6 +174,23 @@ def test_a_retry_takes_the_volume_that_got_the_copy_and_no_empty_namesake(rig):
 
 def test_a_retry_takes_the_raw_volume_that_got_the_copy_of_a_qcow2(rig, newer_cloud):
     check_retries_on_volumes(rig, newer_cloud, "qcow2", is_served=False)
+
+
+def test_a_disk_is_copied_while_the_storage_of_its_base_hangs(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+
+    def overlay(name):
+        # QEMU itself would wait for a flush of a writable export.
+        socket = serve(rig, create(cloud.storage / name / "base", "raw"), "--read-only")
+        return create(cloud.storage / name / "top", base=f"nbd+unix:///db1?socket={socket}")
+
+    here, there = overlay("here"), overlay("there")
+    domain = halted(cloud, alpha, disk_on(here, "qcow2"))
+    server = int(here.with_name("base.pid").read_text())
+    os.kill(server, signal.SIGSTOP)
+    moved(domain, alpha, beta, "--copy-storage-inc", *on_disk(alpha, there)).by_pageferry()
+    os.kill(server, signal.SIGCONT)
 
 
 @known_issue("a retry takes a volume that differs from the copy only between the samples")

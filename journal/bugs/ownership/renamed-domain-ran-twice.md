@@ -25,4 +25,6 @@ It showed the paused arrival too, and a boot under the old name on the RBD base 
 
 That tester also found one case that fa98b1fa handles. Its adapter writes no record, so a new domain that it runs under a renamed one's old name, on a disk that they share, is taken for the renamed one's old copy. The renamed domain is then refused, or makes the other's saved state stale. It takes a rename, a reused name, a shareable disk and a mixed cell, where the old bug took only a rename and ran a VM twice. So the fix stays.
 
+A later tester found a second. With QEMU's own mover and `--dname`, a destination that is killed while it flushes its mark has already made the old name stale, so the paused source refuses to resume. That has no test yet either.
+
 **Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `NameTable`.

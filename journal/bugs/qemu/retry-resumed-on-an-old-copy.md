@@ -1,6 +1,6 @@
 # A retry resumed a domain on an old copy of its disk
 
-**Partly fixed.** A volume at the destination of a retry still passes if it differs only between the samples. Cost: the source samples each copied disk in the pause, with 32 reads through QEMU, which cannot be given up if its storage hangs just then. A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id of the same kind, and on any volume but the source's own if the source had the adapter of fa98b1fa.
+**Partly fixed.** A volume at the destination of a retry still passes if it differs only between the samples. Cost: the source samples each copied disk that has no base in the pause, with 32 reads through QEMU, which cannot be given up if its storage hangs just then. A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id of the same kind, and on any volume but the source's own if the disk has a base or the source had the adapter of fa98b1fa.
 
 **How it showed.** In an independent test both QEMUs of a move with `--copy-storage-all` died. `retry --to` a third host completed, on the image that the domain had left there earlier. An image that was made anew at the first destination passed too.
 
@@ -25,6 +25,8 @@ The usual rule for a copy would then refuse the sound retry, at the first destin
 
 An id alone is not enough, since each host's NBD server may use one name for its own volume. Refusing all volumes would be safe, but would leave no retry to a domain that has only volumes. A volume has no place for a receipt, and QEMU has no folder of its own on the host.
 
+**The samples froze a guest whose base hung.** An independent test stopped the server of a base that the guest never touched, and moved the overlay with `--copy-storage-inc`. The samples went through to the base, in the pause and under QEMU's big lock. fa98b1fa moves that domain. The source now samples no disk that has a base. Samples with a time limit would need a read that can be given up, and QEMU's own network clients have none.
+
 **A refusal did not end the attempt.** The destination kept the memory and waited for another QEMU, which libvirt cannot start under the same name. The source waited until somebody destroyed that domain. A QEMU that waits for a retry now exits if it cannot load the state, and the source asks for `retry` or `abandon` again.
 
-**Tests.** The retries in `tests/libvirt/test_libvirt_mirrors.py`.
+**Tests.** The retries in `tests/libvirt/test_libvirt_mirrors.py`, and `test_a_disk_is_copied_while_the_storage_of_its_base_hangs` there.

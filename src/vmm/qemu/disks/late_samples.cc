@@ -87,7 +87,8 @@ Result<> sample_at_source(const Exports& qemu, Traits::Disks& disks) {
   Orders orders;
   std::map<std::string, uint64_t> copied;
   for (auto& [address, disk] : disks) {
-    if (is_mirrored(disk)) copied[address] = disk.bytes;
+    // The mirror has just flushed the top image. A base may have hung long ago, unnoticed.
+    if (is_mirrored(disk) && disk.images.size() == 1) copied[address] = disk.bytes;
     for (size_t level = is_mirrored(disk) ? 1 : 0; level < disk.images.size(); ++level) {
       ImageTraits& image = disk.images[level];
       if (image.inode == 0 && image.storage.empty() && !image.is_shared)
