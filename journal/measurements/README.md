@@ -33,6 +33,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [kernel-queue-size-and-cost](kernel-queue-size-and-cost.md): a real kernel queue, slow links, large VMs and CPU cost.
 - [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
 - [cost-of-the-cures](cost-of-the-cures.md): what the cures of the bugs cost in time.
+- [cost-of-the-cures-after-fa98b1fa](cost-of-the-cures-after-fa98b1fa.md): four scenarios, in turn with that release.
 - [leads-of-the-last-testers](leads-of-the-last-testers.md): what they saw, and nobody followed up.
 - [cures-from-the-other-side](cures-from-the-other-side.md): plain use of the cures of b1b81e6d's bugs, and a second reading of the tests that they restaged.
 - [data-path-against-the-release](data-path-against-the-release.md): five scenarios on the faster data path, in turn with b1b81e6d.
