@@ -69,6 +69,7 @@
 | [Sound lanes were dropped as silent when an agent's cores were full](sound-lanes-dropped-on-full-cores.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
 | [With lending on 1 GiB pages, a spent budget waited for the wrong pages](spent-budget-waited-for-the-wrong-page.md) | fixed |
+| [A destination read the ledger's stage without the core's lock](stage-read-without-the-lock.md) | fixed |
 | [A starved source took the link for slower than it is](starved-source-underrates-the-link.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |

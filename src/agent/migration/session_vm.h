@@ -17,8 +17,9 @@ std::shared_ptr<driver::LeavingVm> make_leaving_vm(Host& host, LedgerFile& file,
                                                    std::function<void()> on_resumed);
 
 // It allows writes to the VM's memory. ArrivingVm::stop_waiting() rings `stop`.
-std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& file, Vm vm,
-                                                     const EventFd& stop);
+// `found` is the stage at which this agent began or picked up the migration.
+std::unique_ptr<driver::ArrivingVm> make_arriving_vm(Host& host, LedgerFile& file,
+                                                     wire::Stage found, Vm vm, const EventFd& stop);
 
 // What the two have in common.
 template <std::derived_from<driver::Vmm> Interface>
