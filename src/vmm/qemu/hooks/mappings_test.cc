@@ -6,6 +6,8 @@
 namespace pageferry::qemu {
 namespace {
 
+// UBSan, which we build with ASan, needs a pipe to check an object's type.
+#if !defined(__SANITIZE_ADDRESS__)
 TEST(OtherWriters, AreUnknownIfNoFileCanBeOpened) {
   rlimit usual{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
@@ -15,6 +17,7 @@ TEST(OtherWriters, AreUnknownIfNoFileCanBeOpened) {
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &usual), 0);
   EXPECT_FALSE(is_alone);
 }
+#endif
 
 }  // namespace
 }  // namespace pageferry::qemu
