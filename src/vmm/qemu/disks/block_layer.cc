@@ -446,6 +446,7 @@ Result<std::vector<WritableDisk>> writable_disks(const Exports& exports) {
     if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
     if (is_flash(exports, backend) || !is_writable(backend)) continue;
     WritableDisk& disk = found.emplace_back();
+    disk.is_shared = lets_others_write(backend);
     for (BdrvChild* image : chain_of(backend)) {
       if (driver_of(image->node).empty())
         return fail("QEMU has given up the disk {} after an error", file_of(image->node));

@@ -57,6 +57,7 @@ struct WritableDisk {
   // of its whole chain, which QEMU cuts off at 4,095 bytes.
   std::vector<std::string> files;
   bool has_tables = false;  // Any of those.
+  bool is_shared = false;   // Its device has `share-rw`.
 };
 
 // The guest's, without a firmware's variables, of which each host has its own copy. It asks nothing
