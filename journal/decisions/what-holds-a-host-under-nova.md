@@ -24,5 +24,6 @@ We did not ask Nova before each turn. The first answer in a turn tells the same,
 A request waits 3 s, and a round of errands can take longer. If each request needed an errand that began after it, a slow Nova would never get a host rebooted.
 So a request that follows an unanswered one takes the first errand that began after the earlier request and ends after the later. If the two requests are at most 15 s apart, it may also have ended up to 15 s before the later: [throwing those answers away](../bugs/fleet/slow-nova-kept-a-host-from-its-grant.md) starved hosts.
 Waiting longer instead would outlast clients that give up after 5 s.
+Whatever the errand's age, [a last look](../bugs/fleet/reboot-under-a-tenants-task.md) at the host's instances comes just before the yes.
 
 The second request, after the patch, gets the same test with one exception. A patch may stop nova-compute, and a tenant's start of a stopped instance then stays a task until the reboot. Such a task does not count while the service is down.

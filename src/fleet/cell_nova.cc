@@ -40,6 +40,7 @@ void note_answer(NovaRecord& record, const Result<NovaHost>& answer) {
   record.while_disabled.reset();
   if (!answer) return;
   record.service = answer->service;
+  record.has_our_locks = std::ranges::any_of(answer->instances, &NovaInstance::is_locked_by_us);
   note_pulse(record.pulse, *answer);
   if (!record.service.stays_disabled()) return record.unplaced.clear();
   record.while_disabled = *answer;
@@ -110,11 +111,22 @@ std::optional<NovaErrands> Cell::take_nova_errands() {
   return errands;
 }
 
+// A host that this term has not heard has no boot id yet.
+bool Cell::may_refuse_starts(const Host& host) const {
+  const v1::Mark& mark = mark_of(intent_, host.name);
+  return may_hold_grant(mark) && (host.facts.boot_id().empty() || !has_rebooted(mark, host));
+}
+
 bool Cell::has_errand_at_nova(const Host& host) const {
   const v1::Mark& mark = mark_of(intent_, host.name);
   const NovaRecord& record = *host.nova;
   if (!record.moves.empty() || !awaited_of_nova(host).empty()) return true;
   if (record.answered < record.drain_needs) return true;
+  // A tenant may soft-delete a stopped instance at any time.
+  if (may_refuse_starts(host) ? !record.while_disabled || !record.while_disabled->instances.empty()
+                              : record.has_our_locks) {
+    return true;
+  }
   if (is_out(mark) && host.present &&
       (!host.is_empty() || record.question.is_open ||
        (record.obstacle.empty() && !record.waits.empty()))) {
@@ -127,7 +139,7 @@ NovaErrand Cell::write_nova_errand(Host& host) {
   const v1::Mark& mark = mark_of(intent_, host.name);
   NovaRecord& record = *host.nova;
   if (record.pulse.boot_id != host.facts.boot_id()) record.pulse = {host.facts.boot_id()};
-  NovaErrand errand{.host = record.name};
+  NovaErrand errand{.host = record.name, .locks = may_refuse_starts(host)};
   if (!is_blank(mark) || (host.present && !host.closed)) errand.disabled = !is_blank(mark);
   for (const auto& [id, move] : record.moves) errand.follow.push_back(id);
   // One move that stands still does not keep the others waiting.
@@ -178,6 +190,8 @@ void Cell::store_nova_record(const Host& host) {
 bool Cell::begin_nova_change(uint64_t term, const std::string& name, NovaChange change) {
   Host* host = term == term_ && is_deciding() ? find_for_nova(name) : nullptr;
   if (host == nullptr || !host->nova) return false;
+  if (change == NovaChange::kLock || change == NovaChange::kUnlock)
+    return may_refuse_starts(*host) == (change == NovaChange::kLock);
   const bool is_wanted = change == NovaChange::kMove
                              ? may_start_moves(*host)
                              : is_blank(mark_of(intent_, name)) == (change == NovaChange::kEnable);

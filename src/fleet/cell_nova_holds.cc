@@ -19,6 +19,8 @@ constexpr int kChangesThatProveAHeartbeat = 2;
 constexpr Duration kLongestRest = 1h;
 // A request waits for 3 s, and the packaged reboot agent then pauses for 5.
 constexpr Duration kMostBetweenRequests = 15s;
+// Its own request uses a last look at once. This is for the next, if that client has given up.
+constexpr Duration kLifeOfALastLook = 1s;
 // Nova writes a migration's progress down every 5 s.
 constexpr Duration kMostTimeWithoutProgress = 5min;
 constexpr const char* kNoAnswerYet = "Nova has yet to answer";
@@ -61,6 +63,17 @@ bool is_getting_on(const Host& host, const NovaHost& answer, const NovaInstance&
 // an instance that only such a refusal could harm: waiting would prolong the danger.
 enum class Goal { kDrain, kGrant, kReboot };
 
+std::string work_on(std::span<const NovaInstance> instances, const NovaService& service,
+                    Goal goal) {
+  for (const NovaInstance& instance : instances) {
+    // The patch may have stopped nova-compute, which then takes that task only after the reboot.
+    if (goal == Goal::kReboot && !service.is_up && is_off(instance)) continue;
+    NovaHold hold = hold_of(instance);
+    if (hold.kind != kNone && (hold.kind != kOnlyTheGrant || goal == Goal::kGrant)) return hold.why;
+  }
+  return "";
+}
+
 std::string unfinished_work(const NovaRecord& record, Goal goal) {
   for (const auto& [domain, wait] : record.waits) {
     if (wait.is_elsewhere && wait.is_lasting) return wait.why;
@@ -72,13 +85,7 @@ std::string unfinished_work(const NovaRecord& record, Goal goal) {
     if (goal == Goal::kReboot && is_resize_of_a_stopped_instance(migration)) continue;
     if (NovaHold hold = hold_of(migration); hold.kind != kNone) return hold.why;
   }
-  for (const NovaInstance& instance : answer.instances) {
-    // The patch may have stopped nova-compute, which then takes that task only after the reboot.
-    if (goal == Goal::kReboot && !answer.service.is_up && is_off(instance)) continue;
-    NovaHold hold = hold_of(instance);
-    if (hold.kind != kNone && (hold.kind != kOnlyTheGrant || goal == Goal::kGrant)) return hold.why;
-  }
-  return "";
+  return work_on(answer.instances, answer.service, goal);
 }
 
 Goal goal_of(const v1::Mark& mark) {
@@ -162,6 +169,7 @@ std::string Cell::awaited_of_nova(const Host& host) const {
   if (!record.service.stays_disabled() || !record.while_disabled)
     return "Nova has yet to disable it";
   if (has_rebooted(mark, host)) {
+    if (record.has_our_locks) return "Nova has yet to unlock its instances";
     bool is_running = record.pulse.boot_id == host.facts.boot_id() &&
                       record.pulse.changes >= kChangesThatProveAHeartbeat;
     bool is_wanted = record.service.status == kDisabledByUs;
@@ -216,6 +224,39 @@ Result<bool> Cell::check_nova_lets_reboot(Host& host, uint64_t ticket) {
   }
   if (!wait.empty()) return fail(Error::Kind::kRefused, "{}", wait);
   return true;
+}
+
+// A round of errands may have taken long, and a tenant can begin a task on a stopped instance at
+// any time. So a host that still has instances is told yes only as Nova lists them once more.
+Result<bool> Cell::check_last_look(Host& host) {
+  if (!host.nova) return true;
+  NovaRecord& record = *host.nova;
+  NovaRecord::LastLook& look = record.last_look;
+  std::string work;
+  if (record.while_disabled && !record.while_disabled->instances.empty()) {
+    look.is_wanted = !look.ended || now_ > *look.ended + kLifeOfALastLook;
+    if (look.is_wanted) return false;
+    look.ended.reset();
+    work = look.instances ? work_on(*look.instances, record.service, Goal::kReboot)
+                          : look.instances.error().message;
+  }
+  record.question.is_open = false;
+  if (!work.empty()) return fail(Error::Kind::kRefused, "{}", work);
+  return true;
+}
+
+std::optional<NovaLastLook> Cell::take_last_look(const std::string& name) {
+  Host* host = find_host(name);
+  if (host == nullptr || !host->nova || !host->nova->while_disabled) return std::nullopt;
+  NovaRecord::LastLook& look = host->nova->last_look;
+  if (!std::exchange(look.is_wanted, false) || std::exchange(look.is_under_way, true))
+    return std::nullopt;
+  return NovaLastLook{host->nova->name, host->nova->while_disabled->instances.size()};
+}
+
+void Cell::handle_last_look(const std::string& name, Result<std::vector<NovaInstance>> instances) {
+  if (Host* host = find_host(name); host != nullptr && host->nova)
+    host->nova->last_look = {.ended = now_, .instances = std::move(instances)};
 }
 
 bool Cell::is_about_to_be_enabled(const Host& host) const {

@@ -48,6 +48,8 @@ struct NovaInstance {
   bool is_powered = false;  // Nova takes its domain to be running or paused.
   // So no tenant can act on it. This is only found out where it matters.
   bool is_locked_by_admin = false;
+  bool is_locked = false;
+  bool is_locked_by_us = false;  // That lock goes with the grant, so it is not an administrator's.
 };
 
 // A migration of any type, from or to a host.
@@ -58,7 +60,7 @@ struct NovaMigration {
   std::string updated_at = {};  // This text changes as the copy gets on.
 };
 
-enum class NovaChange { kDisable, kEnable, kMove };
+enum class NovaChange { kDisable, kEnable, kMove, kLock, kUnlock };
 
 // What is to be done for one host, in this order.
 struct NovaErrand {
@@ -67,6 +69,15 @@ struct NovaErrand {
   std::optional<bool> disabled;
   std::vector<std::string> move;
   std::vector<std::string> follow;  // Instances whose moves off the host may have ended.
+  // The host may refuse starts, so each instance that a refused start would harm is locked.
+  // Otherwise the locks that we have set are taken off.
+  bool locks = false;
+};
+
+// What a request for a reboot asks Nova just before it is granted.
+struct NovaLastLook {
+  std::string host;      // Nova's name for it.
+  size_t instances = 0;  // How many the latest errand has found there.
 };
 
 struct NovaErrands {
@@ -142,6 +153,12 @@ struct NovaRecord {
     Instant asked_at;
     bool is_open = false;  // No request has been told the answer.
   };
+  struct LastLook {
+    bool is_wanted = false;
+    bool is_under_way = false;
+    std::optional<Instant> ended;  // Unless a request has been told the answer.
+    Result<std::vector<NovaInstance>> instances;
+  };
 
   bool has_obstacle_in(const std::string& domain) const {
     return waits.contains(domain) && waits.at(domain).is_obstacle;
@@ -170,6 +187,8 @@ struct NovaRecord {
   Instant answered_at;
   uint64_t drain_needs = 0;  // It counts as drained only by this round, or a later one.
   Question question;
+  LastLook last_look;
+  bool has_our_locks = false;  // By the latest answer.
 };
 
 }  // namespace pageferry::fleet

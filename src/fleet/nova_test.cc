@@ -43,13 +43,15 @@ class UnderNova : public CellTest {
   }
 
   // Nova is asked while the request waits. Returns "yes", or else the refusal.
-  std::string ask_to_reboot(const std::string& host) {
+  std::string ask_to_reboot(const std::string& host, bool is_round_slow = false) {
     Result<uint64_t> ticket = cell_->ask_to_reboot(host);
     if (!ticket) return ticket.error().message;
-    for (int i = 0; i < 20; ++i, pass(50ms), carry_errands()) {
+    for (int i = 0; i < 20; ++i, pass(50ms)) {
       Result<bool> granted = cell_->grant_reboot(host, *ticket);
       if (!granted) return granted.error().message;
       if (*granted) return "yes";
+      if (cell_->take_last_look(host)) cell_->handle_last_look(host, nova_[host].instances);
+      if (!is_round_slow) carry_errands();
     }
     return "no answer";
   }
@@ -564,6 +566,63 @@ TEST_F(UnderNova, AnAnswerThatComesTooLateForOneRequestToFinishServesTheNext) {
   for (int i = 0; i < 5; ++i) pass(1s);
   EXPECT_TRUE(CellTest::may_reboot("b"));
   EXPECT_FALSE(CellTest::may_reboot("b"));
+}
+
+TEST_F(UnderNova, ATaskThatBeginsAfterASlowErrandHasPassedItHoldsTheReboot) {
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  for (const bool has_task : {true, false}) {
+    nova_["b"].instances.front().has_task = false;
+    ASSERT_EQ(ask_to_reboot("b", /*is_round_slow=*/true), "no answer");
+    carry_errands();
+    nova_["b"].instances.front().has_task = has_task;
+    EXPECT_THAT(ask_to_reboot("b", /*is_round_slow=*/true),
+                HasSubstr(has_task ? "SHUTOFF with a task" : "yes"));
+  }
+}
+
+TEST_F(UnderNova, ALastLookCountsOnlyAtOnceAndOnlyIfNovaHasAnswered) {
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  const uint64_t ticket = cell_->ask_to_reboot("b").value();
+  for (int i = 0; i < 20 && !cell_->take_last_look("b"); ++i, pass(50ms), carry_errands())
+    ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
+  ASSERT_FALSE(cell_->grant_reboot("b", ticket).value());
+  EXPECT_FALSE(cell_->take_last_look("b")) << "one is under way";
+
+  cell_->handle_last_look("b", nova_["b"].instances);
+  rounds(1);
+  EXPECT_FALSE(cell_->grant_reboot("b", ticket).value());
+  ASSERT_TRUE(cell_->take_last_look("b"));
+  cell_->handle_last_look("b", fail("it is down"));
+  EXPECT_EQ(cell_->grant_reboot("b", ticket).error().message, "it is down");
+}
+
+TEST_F(UnderNova, LocksAreWantedFromAGrantUntilItsRebootWhicheverPlannerGaveIt) {
+  auto wants_locks = [&] {
+    pass(2s);
+    const NovaErrands errands = cell_->take_nova_errands().value();
+    cell_->handle_nova_answers(answer(errands));
+    return errands.hosts.at("b").locks;
+  };
+  nova_["b"].instances = {{"third", "third", "SHUTOFF"}};
+  drain_b();
+  ASSERT_TRUE(may_reboot("b"));
+  EXPECT_TRUE(wants_locks());
+  nova_["b"].instances.front().is_locked_by_us = true;
+  hosts_.at("b").silent = true;
+  elect();
+  rounds();
+  EXPECT_TRUE(wants_locks());
+  EXPECT_FALSE(cell_->begin_nova_change(terms_, "b", NovaChange::kUnlock));
+
+  reboot("b");
+  rounds();
+  EXPECT_FALSE(wants_locks());
+  EXPECT_EQ(cell_->status("b")->awaits_nova(), "Nova has yet to unlock its instances");
+  EXPECT_FALSE(cell_->begin_nova_change(terms_, "b", NovaChange::kLock));
 }
 
 TEST_F(UnderNova, AStartThatWaitsForANovaComputeThatThePatchHasStoppedDoesNotPreventTheReboot) {

@@ -22,6 +22,7 @@ from support.fleets import (
 
 pytestmark = pytest.mark.heavy
 POWERED_OFF = {"OS-EXT-STS:power_state": 4}
+STOPPED = POWERED_OFF | {"status": "SHUTOFF"}
 
 
 class Cloud:
@@ -185,6 +186,57 @@ def test_no_reboot_is_granted_while_a_tenant_could_lose_something_by_it(cloud):
 
     nova.spoilt = {".": (503, b"")}
     await_refusal("503")
+
+
+def test_a_task_that_begins_after_an_errand_has_listed_its_instance_holds_the_reboot(cloud):
+    nova, stopped = cloud.nova, cloud.nova.add_server("instance-2", "b", **STOPPED)
+    cloud.plane.ask("drain", "b", "--detach")
+    await_grant(cloud.b)
+
+    # Nova holds each errand at its list of migrations, which comes before that of the instances.
+    (move,) = recorded("completed migration")["migrations"]
+    nova.migrations.append(move | dict(source_compute="b"))
+    held, may_go_on = threading.Semaphore(0), threading.Semaphore(0)
+
+    def hold_errands(path):
+        if path.endswith("os-migrations"):
+            held.release()
+            may_go_on.acquire()
+
+    nova.delay = hold_errands
+    held.acquire()
+    assert cloud.b.ask("pre-reboot")[0] != 200
+    for _ in ("the errand from before that request", "the one that answers it"):
+        may_go_on.release()
+        held.acquire()
+    nova.servers[stopped][TASK] = "image_snapshot"
+    assert cloud.b.ask("pre-reboot")[0] != 200
+
+    nova.delay = lambda path: None
+    may_go_on.release()
+    assert "SHUTOFF with a task" in refusal(cloud.b)
+    nova.servers[stopped][TASK] = None
+    await_grant(cloud.b)
+
+
+def test_an_instance_that_is_soft_deleted_under_a_grant_is_locked_until_the_reboot(cloud):
+    nova, plane = cloud.nova, cloud.plane
+    deleted, kept, owned = (nova.add_server(f"instance-{n}", "b", **STOPPED) for n in (2, 3, 4))
+    plane.ask(*ROLLOUT, "--detach")
+    await_grant(cloud.b)
+    with nova.lock:
+        nova.lock_server(owned, by="owner")
+        for its_id in (deleted, owned):
+            nova.servers[its_id]["status"] = "SOFT_DELETED"
+    wait_until(lambda: nova.lockers.get(deleted) == "admin", "the lock", every=0.1)
+    fail_over(plane)
+    await_grant(cloud.b)
+    assert nova.lockers == {deleted: "admin", owned: "owner"}
+    assert not nova.servers[kept]["locked"]
+
+    patch(cloud.b)
+    cloud.await_service("b", "enabled")
+    assert nova.lockers == {owned: "owner"}
 
 
 def test_a_drain_fails_if_nova_keeps_the_record_of_an_instance_that_has_left(cloud):

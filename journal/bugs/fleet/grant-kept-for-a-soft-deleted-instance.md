@@ -6,7 +6,7 @@ A tenant soft-deleted a stopped instance while its host was being patched. The r
 
 Such an instance now holds up only the grant. Nor does the reboot wait for a stopped instance that was resized away during the patch, since a revert starts no domain for it. A grant that has reached the host's disk, and that no reboot agent has heard of, goes back once Nova shows an obstacle.
 
-**What is left.** An instance that is both soft-deleted and restored between the grant and the reboot is still deleted by Nova. A status that is not known, or a wrong record, that first shows during the patch holds the host with its grant, and by name.
+**What is left.** [A restore during the patch](restore-during-the-patch.md) has its own page. A status that is not known, or a wrong record, that first shows during the patch holds the host with its grant, and by name.
 
 We rejected having the reboot agent give the grant back after its two minutes: by then the grant may be [somebody else's](reboot-agent-gave-anothers-grant-back.md).
 

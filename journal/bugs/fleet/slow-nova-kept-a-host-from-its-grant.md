@@ -8,6 +8,6 @@ A request that follows an unanswered one now also takes the latest answer, if bo
 
 We did not have `ask-planner` repeat at once, since that helps no other client, and keeps one of FleetLock's threads for each waiting host. A client that pauses for over 12 s still needs luck.
 
-**That cost is real.** With calls of 0.6 s, a later independent test began a tenant's snapshot between two requests, and the host rebooted 3.4 s later, three times of three. The answer's age also counts from the end of its round, so the look is older still. fa98b1fa does not ask at all after the patch. To have `ask-planner` repeat at once, with a bound of about 2 s for it, would narrow the window. That was not tried, and there is no test.
+That older answer then let [a host reboot under a tenant's task](reboot-under-a-tenants-task.md).
 
 `UnderNova.AnAnswerThatComesBetweenTwoRequestsCountsOnlyIfTheyAreClose` and the test after it failed before the fix.

@@ -71,6 +71,15 @@ Result<> force_complete(nova::Api* nova, NovaSlots& slots, const Request& reques
   return done;
 }
 
+Result<std::vector<NovaInstance>> take_last_look(nova::Api& nova, NovaSlots& slots,
+                                                 const NovaLastLook& look) {
+  if (!slots.try_acquire())
+    return fail("Nova has yet to answer {} such requests", NovaSlots::max());
+  Result<std::vector<NovaInstance>> instances = nova::take_last_look(nova, look);
+  slots.release();
+  return instances;
+}
+
 bool require_certificates(SSL_CTX& context, SSL_CTX* checked) {
   SSL_CTX_set_info_callback(&context, [](const SSL* ssl, int where, int) {
     if ((where & SSL_CB_LOOP) != 0 && SSL_get_state(ssl) == TLS_ST_SR_CLNT_HELLO) {
@@ -99,19 +108,22 @@ Result<std::unique_ptr<FleetLock>> FleetLock::start(const PlannerConfig& config,
     const int on = 1;
     ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   });
-  auto grant_reboot = [&leader](Leader::Occasion occasion) {
-    return [&leader, occasion](const Request& request, Response& response) {
+  auto slots = std::make_shared<NovaSlots>(NovaSlots::max());
+  const Leader::LookAtNova look = [nova, slots](const NovaLastLook& question) {
+    return take_last_look(*nova, *slots, question);
+  };
+  auto grant_reboot = [&](Leader::Occasion occasion) {
+    return [&leader, occasion, look](const Request& request, Response& response) {
       serve(request, response, [&](const std::string& host) {
         return leader.grant_reboot(host, request.get_header_value("pageferry-boot-id"),
-                                   handshake_began(), occasion);
+                                   handshake_began(), occasion, look);
       });
     };
   };
   server->Post("/v1/pre-reboot", grant_reboot(Leader::Occasion::kAny));
   server->Post("/v1/rollout/pre-reboot", grant_reboot(Leader::Occasion::kOnlyInARollout));
   server->Post("/v1/nova/force-complete/([0-9a-f-]{36})",
-               [nova, slots = std::make_shared<NovaSlots>(NovaSlots::max())](const Request& request,
-                                                                             Response& response) {
+               [nova, slots](const Request& request, Response& response) {
                  serve(request, response, [&](const std::string& /*host*/) {
                    return force_complete(nova, *slots, request);
                  });

@@ -64,9 +64,11 @@ class Leader {
   // Succeeds only if the host may reboot now. The request was written after `begun`.
   // With kOnlyInARollout, it neither starts a drain nor rests on one that an operator has ordered.
   // `boot_id` is the caller's, if it tells.
+  // `look` asks Nova on the caller's thread, and is called at most once.
   enum class Occasion { kAny, kOnlyInARollout };
+  using LookAtNova = std::function<Result<std::vector<NovaInstance>>(const NovaLastLook&)>;
   Result<> grant_reboot(const std::string& host, const std::string& boot_id, Instant begun,
-                        Occasion occasion);
+                        Occasion occasion, const LookAtNova& look);
 
  private:
   void stand_for_election(std::stop_token stop);

@@ -10,7 +10,7 @@ import json
 import re
 import threading
 import uuid
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -34,6 +34,7 @@ class _Handler(BaseHTTPRequestHandler):
         nova, url = self.server.nova, urlsplit(self.path)
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         body = json.loads(body) if body else dict(parse_qsl(url.query))
+        nova.delay(url.path)
         with nova.lock:
             status, answer = nova.answer(self.command, unquote(url.path), body, self.headers)
             text = answer if isinstance(answer, bytes) else json.dumps(answer).encode()
@@ -54,6 +55,7 @@ class FakeNova(contextlib.AbstractContextManager):
 
     A server group's id begins with its policy and a colon.
     The cell's database is down for each call for which `is_cell_down(path, query)` is true.
+    Each call first waits for `delay(path)`, which holds up no other.
     A move that it is asked for goes on until the test ends it. Each page of servers has only one.
     """
 
@@ -62,8 +64,9 @@ class FakeNova(contextlib.AbstractContextManager):
         self.changes, self.token, self.rules = [], "token-7c1", None
         self.lockers = {}
         self.is_cell_down = lambda path, query: False
+        self.delay = lambda path: None
         self.lock, self._beats = threading.RLock(), itertools.count()
-        self._server = HTTPServer(("127.0.0.1", 0), _Handler)
+        self._server = ThreadingHTTPServer(("127.0.0.1", 0), _Handler)
         self._server.nova, self.url = self, f"http://127.0.0.1:{self._server.server_port}"
         threading.Thread(target=self._server.serve_forever, args=[0.01], daemon=True).start()
 
@@ -192,6 +195,14 @@ class FakeNova(contextlib.AbstractContextManager):
         match path:
             case []:
                 return 200, {"server": server}
+            case ["action"] if "lock" in body:
+                self.lock_server(its_id, by="admin")
+                server |= body["lock"]
+                return 202, b""
+            case ["action"] if "unlock" in body:
+                self.lockers.pop(its_id, None)
+                server |= dict(locked=False, locked_reason=None)
+                return 202, b""
             case ["action"] if server[TASK]:
                 return 409, recorded("second request for a move")
             case ["action"] if body["os-migrateLive"] == dict(host=None, block_migration="auto"):

@@ -12,8 +12,9 @@ namespace {
 using enum NovaEnding::Kind;
 using enum NovaService::Status;
 
-// Nova stores this, and every later release has to know its own by it.
+// Nova stores these, and every later release has to know its own by them.
 constexpr const char* kOurReason = "pageferry has taken it out of service";
+constexpr const char* kOurReasonToLock = "pageferry: its host can start nothing until it reboots";
 constexpr const char* kHost = "OS-EXT-SRV-ATTR:host";
 constexpr const char* kDomain = "OS-EXT-SRV-ATTR:instance_name";
 constexpr size_t kMostReasonBytes = 300;
@@ -41,7 +42,9 @@ NovaInstance instance_of(const Json& server) {
           .domain = words_in(server, kDomain),
           .status = words_in(server, "status"),
           .has_task = !text_in(server, "OS-EXT-STS:task_state").empty(),
-          .is_powered = power == kRunning || power == kPaused};
+          .is_powered = power == kRunning || power == kPaused,
+          .is_locked = member(server, "locked") == true,
+          .is_locked_by_us = text_in(server, "locked_reason") == kOurReasonToLock};
 }
 
 std::string path_of(const std::string& instance) { return "/servers/" + escaped(instance); }
@@ -91,7 +94,8 @@ Result<NovaServices> services_with(Api& api, const std::string& filter) {
 
 // Nova leaves out a filter that the caller may not use, and the names of hosts and domains too.
 // Its link to the next page may name an address that only a proxy reaches, so that is not followed.
-Result<std::vector<Json>> list_servers(Api& api, const std::string& host, const char* filter) {
+Result<std::vector<Json>> list_servers(Api& api, const std::string& host, const char* filter,
+                                       size_t enough = SIZE_MAX) {
   std::vector<Json> servers;
   std::string marker;
   for (int page = 0; page < kMostPages; ++page) {
@@ -104,7 +108,9 @@ Result<std::vector<Json>> list_servers(Api& api, const std::string& host, const 
       if (text_in(server, kHost) == host) servers.push_back(server);
       marker = "&marker=" + escaped(text_in(server, "id"));
     }
-    if (answer["servers"].empty() || member(answer, "servers_links").empty()) return servers;
+    if (answer["servers"].empty() || member(answer, "servers_links").empty() ||
+        servers.size() >= enough)
+      return servers;
   }
   return fail("Nova's list of instances has more than {} pages", kMostPages);
 }
@@ -148,9 +154,9 @@ Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& ho
   std::vector<NovaInstance> instances;
   bool has_lock_that_matters = false;
   for (const Json& server : PF_TRY(list_servers(api, host, ""))) {
-    instances.push_back(instance_of(server));
-    has_lock_that_matters |= member(server, "locked") == true &&
-                             hold_of(instances.back()).kind == NovaHold::Kind::kOnlyTheGrant;
+    const NovaInstance& instance = instances.emplace_back(instance_of(server));
+    has_lock_that_matters |= instance.is_locked && !instance.is_locked_by_us &&
+                             hold_of(instance).kind == NovaHold::Kind::kOnlyTheGrant;
   }
   if (!has_lock_that_matters) return instances;
   const std::vector<Json> by_admins = PF_TRY(list_servers(api, host, "&locked_by=admin"));
@@ -159,10 +165,25 @@ Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& ho
     auto is_it = [&](const Json& server) {
       return words_in(server, "id") == instance.id && member(server, "locked") == true;
     };
-    instance.is_locked_by_admin =
-        std::ranges::any_of(by_admins, is_it) && std::ranges::none_of(by_owners, is_it);
+    instance.is_locked_by_admin = !instance.is_locked_by_us &&
+                                  std::ranges::any_of(by_admins, is_it) &&
+                                  std::ranges::none_of(by_owners, is_it);
   }
   return instances;
+}
+
+Result<std::vector<NovaInstance>> take_last_look(Api& api, const NovaLastLook& look) {
+  std::vector<NovaInstance> instances;
+  for (const Json& server : PF_TRY(list_servers(api, look.host, "", look.instances)))
+    instances.push_back(instance_of(server));
+  return instances;
+}
+
+Result<> set_locked(Api& api, const std::string& instance, bool locked) {
+  const Json action =
+      locked ? Json{{"lock", {{"locked_reason", kOurReasonToLock}}}} : Json{{"unlock", nullptr}};
+  PF_TRY(api.post(path_of(instance) + "/action", action));
+  return {};
 }
 
 // A resize may await its tenant for weeks, and so be older than a whole page of other migrations.

@@ -15,6 +15,11 @@ Result<> set_disabled(Api& api, const NovaService& service, bool disabled);
 
 // Also those that are soft-deleted.
 Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& host);
+// With as few calls as can be: it stops once it has as many as the cell expects, and does not find
+// out who has locked one.
+Result<std::vector<NovaInstance>> take_last_look(Api& api, const NovaLastLook& look);
+// A tenant cannot undo this lock. Its reason marks it as ours.
+Result<> set_locked(Api& api, const std::string& instance, bool locked);
 // Those from or to that host that are not over, unless their instances have been deleted.
 Result<std::vector<NovaMigration>> list_migrations(Api& api, const std::string& host);
 

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "daemon/log.h"
+#include "fleet/nova_states.h"
 #include "fleet/planner/nova/calls.h"
 
 namespace pageferry::fleet::nova {
@@ -69,7 +70,40 @@ Result<NovaHost> Courier::carry(const Trip& trip, NovaEndings& endings) {
   // In this order, an instance that arrives meanwhile is in at least one of the two lists.
   host.migrations = PF_TRY(list_migrations(api_, errand.host));
   host.instances = PF_TRY(list_instances(api_, errand.host));
+  if (errand.locks) {
+    lock_fragile(trip, host.instances);
+  } else {
+    PF_TRY(unlock_ours(trip, host.instances));
+  }
   return host;
+}
+
+// A failure must not hold the reboot up, since that ends the danger too. A tenant's own lock would
+// be lost under ours, so ours comes only once that has gone.
+void Courier::lock_fragile(const Trip& trip, std::span<NovaInstance> instances) {
+  for (NovaInstance& instance : instances) {
+    if (instance.is_locked || hold_of(instance).kind != NovaHold::Kind::kOnlyTheGrant) continue;
+    const Result<bool> locked =
+        change(trip, NovaChange::kLock, [&] { return set_locked(api_, instance.id, true); });
+    if (!locked) {
+      log::warn("could not lock an instance",
+                {{"instance", instance.id}, {"error", locked.error().message}});
+    } else if (*locked) {
+      log::info("locked in Nova", {{"instance", instance.id}});
+    }
+    // A call that has failed may have had its effect.
+    instance.is_locked_by_us = !locked || *locked;
+  }
+}
+
+Result<> Courier::unlock_ours(const Trip& trip, std::span<NovaInstance> instances) {
+  for (NovaInstance& instance : instances) {
+    auto call = [&] { return set_locked(api_, instance.id, false); };
+    if (!instance.is_locked_by_us || !PF_TRY(change(trip, NovaChange::kUnlock, call))) continue;
+    log::info("unlocked in Nova", {{"instance", instance.id}});
+    instance.is_locked = instance.is_locked_by_us = false;
+  }
+  return {};
 }
 
 Result<NovaHost> Courier::tend_service(const Trip& trip) {
@@ -77,6 +111,11 @@ Result<NovaHost> Courier::tend_service(const Trip& trip) {
   NovaService service = PF_TRY(find_service(api_, errand.host));
   bool disables = errand.disabled == true && !service.stays_disabled();
   bool enables = errand.disabled == false && service.status == NovaService::Status::kDisabledByUs;
+  if (enables) {
+    // No later planner looks at a host that is in service.
+    std::vector<NovaInstance> instances = PF_TRY(list_instances(api_, errand.host));
+    PF_TRY(unlock_ours(trip, instances));
+  }
   auto call = [&] { return set_disabled(api_, service, disables); };
   if ((!disables && !enables) ||
       !PF_TRY(change(trip, disables ? NovaChange::kDisable : NovaChange::kEnable, call))) {

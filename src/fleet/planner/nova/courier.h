@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <thread>
 
 #include "fleet/planner/leader.h"
@@ -25,6 +26,8 @@ class Courier {
   NovaAnswers carry(const NovaErrands& errands, const std::stop_token& stop);
   Result<NovaHost> carry(const Trip& trip, NovaEndings& endings);
   Result<NovaHost> tend_service(const Trip& trip);
+  void lock_fragile(const Trip& trip, std::span<NovaInstance> instances);
+  Result<> unlock_ours(const Trip& trip, std::span<NovaInstance> instances);
   Result<bool> ask_for_move(const Trip& trip, const std::string& instance);
   // Makes the call, unless the cell no longer wants it. Returns whether it has.
   Result<bool> change(const Trip& trip, NovaChange change, const std::function<Result<>()>& call);
