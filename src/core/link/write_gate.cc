@@ -28,7 +28,8 @@ Instant WriteGate::enter(Instant now) {
                                : bulk_ends_.load() - rate().time_for(room_ - inside);
   if (due <= now) return now;
   slices_inside_.fetch_sub(1);
-  return std::max(due, now + kShortestWait);
+  // There is then room for two slices, so that a fast lane does not sleep before each.
+  return std::max(due + rate().time_for(kSliceBytes), now + kShortestWait);
 }
 
 void WriteGate::leave(uint64_t bytes, Instant now) {

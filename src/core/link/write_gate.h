@@ -18,8 +18,9 @@ namespace pageferry {
 // Any thread may call it, and it takes no lock.
 class WriteGate {
  public:
-  // As much as a stream gives to the kernel in one call.
-  static constexpr uint64_t kSliceBytes = 128 * kKiB;
+  // One packet. A lane seals and sends a slice inside the gate, so the bound has to hold a slice
+  // for each of the lanes that it takes to fill the link.
+  static constexpr uint64_t kSliceBytes = 64 * kKiB;
 
   WriteGate(Rate link, uint64_t bulk_bound);
 
