@@ -1,16 +1,17 @@
 """What moves hold while they only wait for their turn."""
 
-import time
 from pathlib import Path
 
 import pytest
 from rig import wait_until
 from support import QUERIES, spec
+from support.fleets import happens
 from support.known import known_issue, the_known_issue
 
 CRAWLS = {"link.max_rate": "1Mbit", "link.silence": "10s"}
 READER = dict(QUERIES, vcpus=1, write_fraction=0)
 ESTABLISHED = "01"
+ALL_LANES = 16
 
 
 def begin(rig, a, b, memory="8MiB"):
@@ -21,18 +22,22 @@ def begin(rig, a, b, memory="8MiB"):
 
 
 def line_up(rig, a, b, count):
-    """The first two moves have their turns, which last for many minutes."""
+    """Returns the first two moves. They have their turns, which last for many minutes."""
+    first = []
     for _ in range(2):
-        a.wait(begin(rig, a, b, "128MiB"), lambda move: move.transferred_bytes > 0)
+        first.append(begin(rig, a, b, "128MiB"))
+        a.wait(first[-1], lambda move: move.transferred_bytes > 0)
     for name in [begin(rig, a, b) for _ in range(count - 2)]:
         a.wait(name, lambda move: move.awaits_turn)
+    return first
 
 
 def lanes_into(host):
     address = bytes(map(int, host.endpoint.address.split(".")))[::-1].hex().upper()
     ports = [f"{address}:{p:04X}" for p in (host.endpoint.urgent_port, host.endpoint.bulk_port)]
     rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-    return sum(row[1] in ports and row[3] == ESTABLISHED for row in rows)
+    # The file can list a socket twice while others come and go.
+    return len({(row[1], row[2]) for row in rows if row[1] in ports and row[3] == ESTABLISHED})
 
 
 @pytest.mark.heavy
@@ -46,14 +51,19 @@ def test_the_25th_move_to_a_host_waits_its_turn(rig):
         assert last.awaits_turn, last.waiting_for
 
 
-@known_issue("a move in line opens all its lanes")
-def test_a_move_in_line_keeps_one_lane_of_each_channel(rig):
-    a, b, c = (rig.host(name, CRAWLS) for name in "abc")
-    line_up(rig, a, b, 2)
-    name = begin(rig, a, c)
-    a.wait(name, lambda move: move.awaits_turn)
-    deadline = time.monotonic() + 30  # Only to show that no further lane comes.
-    wait_until(lambda: lanes_into(c) > 2 or time.monotonic() > deadline, "more lanes")
-    assert a.status(name).awaits_turn
-    with the_known_issue():
-        assert lanes_into(c) <= 2
+@pytest.mark.parametrize("waits_at", ["source", "destination"])
+def test_a_move_has_one_lane_of_each_channel_until_its_turn(rig, waits_at):
+    # A destination ends a turn after a time that goes by its own link's rate.
+    a, b, c = (rig.host(name, CRAWLS | {"link.rate": "10Mbit"}) for name in "abc")
+    ahead = line_up(rig, a, b, 2)
+    source, to, others = (a, c, 0) if waits_at == "source" else (c, b, 2 * ALL_LANES)
+    name = begin(rig, source, to)
+    source.wait(name, lambda move: move.awaits_turn)
+    wait_until(lambda: lanes_into(to) >= others + 2, "a lane of each channel")
+    assert not happens(lambda: lanes_into(to) > others + 2, 1)
+    assert source.status(name).awaits_turn
+
+    for other in ahead:
+        a.cancel(other), a.wait(other), b.wait(other)
+    source.wait(name, lambda move: move.transferred_bytes > 0)
+    wait_until(lambda: lanes_into(to) == ALL_LANES, "all lanes")

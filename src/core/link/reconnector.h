@@ -2,8 +2,10 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 
 #include "base/ids.h"
+#include "core/driving.h"
 #include "core/settings.h"
 
 namespace pageferry {
@@ -15,13 +17,17 @@ namespace pageferry {
 // of CPU takes its callers in turn, so a new one goes to the back of the queue and adds to the
 // work. So once an outage has lasted, the lanes of a channel part ways: the first two go on
 // probing, the third keeps its place in the queue, and the rest stand by.
+//
+// A migration that has yet to get its turn needs one lane of each channel, and dozens may wait. So
+// only its first lane calls, and in an outage that lasts also the one that queues.
 class Reconnector {
  public:
   // What the lanes of a migration learn from each other. It needs no lock.
   struct Shared {
     std::array<std::atomic<Instant>, 2> came_up{};   // By channel: when a lane last did.
     std::array<std::atomic<Instant>, 2> answered{};  // And when that lane had called.
-    std::atomic<Instant> slow_until{};               // Till then, the destination counts as slow.
+    std::array<std::atomic<Instant>, 2> went_down{};
+    std::atomic<Instant> slow_until{};    // Till then, the destination counts as slow.
     std::atomic<Instant> stalls_until{};  // The same, by the silences of lanes that were up.
   };
 
@@ -33,7 +39,16 @@ class Reconnector {
     // was for the moves ahead of it.
     kAllLanes,
     kNone,
+    // The rest are of a migration that has yet to get its turn.
+    kOneLane,      // Of its channel, which has none.
+    kOneLaneLast,  // The same, but it is in line, and lets the moves that have their turn call
+                   // first.
+    kNoSecondLane,
   };
+
+  // The lanes of a channel that call for kOneLane. The caller has to wake them when that need
+  // arises, and all lanes when the migration gets its turn.
+  static LaneSet first_callers(Channel channel);
 
   // `is_new` says that the migration has yet to reach its destination, so no vCPU can be waiting.
   Reconnector(Shared& shared, LaneId lane, const Settings& settings, bool is_new, Instant now);
@@ -56,19 +71,24 @@ class Reconnector {
   Duration pause(Instant now) const;
 
  private:
+  Instant first_call_for(Need need) const;
   Duration before_timeout(Duration wait, Instant now) const;
   void note_slowness(Duration silence, Instant now);
 
   Shared& shared_;
   std::atomic<Instant>& came_up_;
   std::atomic<Instant>& answered_;
+  std::atomic<Instant>& went_down_;
   const unsigned index_;  // Within its channel.
   const Settings settings_;
 
   bool is_new_;
   bool up_ = false;
   bool awaits_vmm_ = false;
+  bool is_one_lane_ = false;  // Its latest call was for kOneLane or kOneLaneLast.
+  std::optional<Instant> stands_by_until_;
   Instant down_since_;
+  Instant failed_at_;   // Its latest call or connection, or its last agent's.
   uint64_t calls_ = 0;  // Since then.
   Duration call_patience_{};
   Instant heard_;        // Or called.

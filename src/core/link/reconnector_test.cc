@@ -156,6 +156,39 @@ TEST_F(ReconnectorTest, OtherLanesNoticeACutAsSoonAsEverAfterALateAnswer) {
   EXPECT_EQ(lanes_[0].patience(kStart + 1s), 200ms);
 }
 
+TEST_F(ReconnectorTest, AMoveInLineCallsOneLaneAndAllOnceItHasItsTurn) {
+  begin(true);
+  EXPECT_THAT(callers(kOneLaneLast, kStart), ElementsAre(0));
+  lanes_[0].handle_frame(kStart + 1ms);
+  EXPECT_THAT(callers(kNoSecondLane, kStart + 1min), ElementsAre());
+  EXPECT_GT(lanes_[3].pause(kStart + 1min), 1h) << "a lane that stands by does not poll";
+  EXPECT_EQ(callers(kAnyLane, kStart + 2min).size(), lanes_.size());
+}
+
+TEST_F(ReconnectorTest, AfterACutAMoveInLineCallsLongAfterOneThatHasItsTurn) {
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 99ms), ElementsAre());
+  EXPECT_LE(lanes_[0].pause(kStart + 99ms), 101ms);
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 200ms), ElementsAre(0));
+  lanes_[0].handle_down(kStart + 201ms);
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 300ms), ElementsAre());
+  EXPECT_THAT(callers(kOneLane, kStart + 300ms), ElementsAre(0));
+}
+
+TEST_F(ReconnectorTest, AfterARestartAMoveInLineCallsLastToo) {
+  begin(false);
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 99ms), ElementsAre());
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 200ms), ElementsAre(0));
+}
+
+TEST_F(ReconnectorTest, AMoveInLineQueuesAtADestinationThatIsLongInAnswering) {
+  come_up(lanes_[0], kStart + 1min, 1ms);
+  lanes_[0].handle_down(kStart + 2min);
+  EXPECT_THAT(callers(kOneLaneLast, kStart + 2min + 1900ms), ElementsAre(0));
+  Instant now = kStart + 2min + 2s;
+  EXPECT_THAT(callers(kOneLaneLast, now), ElementsAre(0, 2));
+  EXPECT_EQ(lanes_[2].patience(now), 8s);
+}
+
 TEST(Reconnector, BacksOffFromAPeerButNotFromTheVmmThatItAwaits) {
   Reconnector::Shared shared;
   Reconnector lane(shared, LaneId::of(Channel::kUrgent, 0), {.silence = 5s}, true, kStart);
