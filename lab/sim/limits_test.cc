@@ -124,5 +124,29 @@ TEST(Limits, AManagedVmIsOfferedWithin3SecondsOfItsPauseBesideAStorm) {
   }
 }
 
+// The first VM's postcopy takes `length`. The second, on a page of 1 GiB, is ordered early in it.
+Plan zeroing_beside_a_postcopy(Duration length) {
+  Plan plan = plan_for(25);
+  plan.punctual = false;  // Only the order is judged.
+  plan.vms.push_back(in_postcopy(64 * kMiB, 2 * kMiB, 1));
+  plan.vms[0].think = 1h;
+  plan.vms[0].max_rate = Rate{64.0 * kMiB / to_seconds(length)};
+  plan.vms.push_back(in_postcopy(kGiB, kGiB, 1));
+  plan.vms[1].start = 1s;
+  return plan;
+}
+
+// A VM is not paused before its destination has zeroed all its pages.
+TEST(Limits, NoGiganticPageIsZeroedDuringAnotherVmsPostcopy) {
+  Played played(zeroing_beside_a_postcopy(5s));
+  ASSERT_GT(played.summary(0).record.ended, played.summary(1).record.started + 3s);
+  EXPECT_GT(played.summary(1).record.paused, played.summary(0).record.ended - 1ms);
+}
+
+TEST(Limits, APostcopyThatCrawlsDoesNotKeepGiganticPagesFromBeingZeroed) {
+  Played played(zeroing_beside_a_postcopy(30s));
+  EXPECT_LT(played.summary(1).record.ended, played.summary(0).record.ended - 10s);
+}
+
 }  // namespace
 }  // namespace pageferry::sim

@@ -5,6 +5,7 @@
 
 #include "core/link/grantor.h"
 #include "core/link/link_scheduler.h"
+#include "core/link/zeroing_turns.h"
 #include "core/settings.h"
 #include "driver/hash_pool.h"
 #include "driver/seam/runtime.h"
@@ -36,21 +37,34 @@ class Host {
         hash_pool(runtime, options.hash_threads),
         events(options.kept_events),
         postcopies_mutex_(runtime.make_mutex()),
+        zeroing_mutex_(runtime.make_mutex()),
         grantor_mutex_(runtime.make_mutex()),
         grantor_(options.rate) {
     if (options.max_rate > Rate()) link.limit().set(options.max_rate);
   }
 
-  // Returns `use(Grantor&)`. The grantor calls Destinations, so hold none of their locks.
+  // Returns `use(Grantor&)`. The grantor calls Destinations, so hold none of their locks. Every
+  // arriving VM's faults may need this lock, so `use` enters a core only by SharedCore::glance().
   auto with_grantor(auto use) {
     std::scoped_lock lock(*grantor_mutex_);
     return use(grantor_);
+  }
+
+  // The same for news of faults and data, which matter only while several hosts send to this one.
+  void with_grantor_if_shared(auto use) {
+    if (grantor_.is_shared()) with_grantor(use);
   }
 
   // Returns `use(Postcopies&)`, which knows the VMs that are arriving.
   auto with_postcopies(auto use) {
     std::scoped_lock lock(*postcopies_mutex_);
     return use(postcopies_);
+  }
+
+  // Returns `use(ZeroingTurns&)`.
+  auto with_zeroing_turns(auto use) {
+    std::scoped_lock lock(*zeroing_mutex_);
+    return use(zeroing_turns_);
   }
 
   const Options options;
@@ -64,6 +78,8 @@ class Host {
  private:
   const std::unique_ptr<Mutex> postcopies_mutex_;
   Postcopies<AttemptId> postcopies_;
+  const std::unique_ptr<Mutex> zeroing_mutex_;
+  ZeroingTurns zeroing_turns_;
   const std::unique_ptr<Mutex> grantor_mutex_;
   Grantor grantor_;
 };

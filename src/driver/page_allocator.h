@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -18,11 +19,14 @@ namespace pageferry::driver {
 class PageAllocator {
  public:
   using Allocate = std::function<Result<>(Extent)>;
+  // Whether a page of 1 GiB, which has waited since that time, still has to.
+  using MustWait = std::function<bool(Instant)>;
   // Is told that all huge pages below a chunk are there, or why the next is not. Threads call it at
   // once, so an earlier chunk may follow a later one. It returns false if no more are wanted.
   using Report = std::function<bool(const Result<ChunkIndex>&)>;
 
-  PageAllocator(Runtime& runtime, const Layout& layout, Allocate allocate, Report report);
+  PageAllocator(Runtime& runtime, const Layout& layout, Allocate allocate, MustWait must_wait,
+                Report report);
   // Waits for the pages that are being zeroed, and begins no others.
   ~PageAllocator() { stop(); }
 
@@ -31,16 +35,19 @@ class PageAllocator {
  private:
   void work();
   std::optional<ChunkRange> take_window();
+  bool await_turn();
   ChunkIndex finish_window(ChunkRange window);
-  void stop();
+  void stop() { is_stopped_ = true; }
 
+  Runtime& runtime_;
   const Layout& layout_;
   const Allocate allocate_;
+  const MustWait must_wait_;
   const Report report_;
   std::mutex mutex_;
   ChunkIndex next_;
   std::set<ChunkIndex> unfinished_;  // The first chunk of each such window.
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;
   const std::unique_ptr<Threads> threads_;
 };
 

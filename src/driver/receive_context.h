@@ -35,6 +35,9 @@ struct ReceiveContext {
   // Maps sealed pages into the VM. Returns false if the kernel has declined.
   bool place(std::span<const PageRange> runs, Wake wake = Wake::kWaiters,
              std::optional<LaneId> lane = {}) const;
+  // Tells the host's other arriving VMs how this one stands, and puts their news into `status`.
+  // Sources on other hosts know nothing of each other, so the heartbeat tells them.
+  void exchange_news(wire::Status& status, LaneId lane) const;
   // Sends a frame on the lane's connection, and traces it if it asks for memory.
   Result<> send(Connection& connection, LaneId lane, const wire::Frame& frame) const;
 };

@@ -30,8 +30,8 @@ Result<> TrapServer::serve(Connection* connection) {
     left = left.subspan(some.size());
     if (Result<> sent = hand_in(some, asked ? connection : nullptr); !sent) asked = sent;
   }
-  tell_grantor();
   place_sealed();
+  tell_grantor();
   return asked;
 }
 
@@ -72,7 +72,7 @@ Result<> TrapServer::hand_in(std::span<const Fault> faults, Connection* connecti
 
 void TrapServer::tell_grantor() const {
   if (awaited_.empty()) return;
-  context_.host.with_grantor([&](Grantor& grantor) {
+  context_.host.with_grantor_if_shared([&](Grantor& grantor) {
     Instant now = runtime_.now();
     for (PageIndex page : awaited_)
       grantor.handle_fault(context_.attempt, context_.layout.footprint(page).bytes(), now);

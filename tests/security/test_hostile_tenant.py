@@ -18,7 +18,7 @@ from pathlib import Path
 
 import fake_vmm
 import pytest
-from fake_vmm import ATTACH, END, REPLY, FakeVmm, message
+from fake_vmm import ATTACH, END, REPLY, RESUME, FakeVmm, message
 from rig import procfs, wait_until
 from rig.network import loopback_address
 from rig.process import Process
@@ -26,6 +26,7 @@ from rig.units import GiB, MiB
 from support import ENDLESS, is_stopped, need_hugetlb, spec
 from support.fleets import happens
 from support.known import known_issue, the_known_issue
+from support.relay import Relay, final_memory
 from support.shims import preloading
 from support.staging import SMALL, SMALL_STORM, STORM, Staged
 from support.wire import Stage
@@ -274,6 +275,39 @@ def test_a_hole_that_a_dead_agent_punches_late_takes_nothing_that_has_arrived_si
     wait_until(lambda: waiting.attach(b), "the VMM to be admitted")
     a.switch_over("tenant")
     assert a.wait("tenant").outcome == "completed"
+    assert waiting.read() == tenant.read()
+
+
+def test_traps_are_read_while_their_lane_waits_for_the_vmms_lock(rig, b):
+    a = rig.host("a", {"link.urgent_lanes": 1})
+    tenant = FakeVmm(bytes(4096) + b"x" * (MiB - 4096), "tenant")
+    waiting = FakeVmm(bytes(MiB), "tenant", incoming=True)
+    assert tenant.attach(a) and waiting.attach(b)
+    register = struct.pack("QQQQ", waiting.address, MiB, 1 | 4, 0)  # Missing and minor faults.
+    fcntl.ioctl(waiting.userfaultfd, 0xC020AA00, register)
+
+    def touch(page):
+        """From the kernel, so that Python's other threads can run meanwhile."""
+        block = memoryview(waiting.mapping)[page * 4096 :][:4096]
+        copy = fake_vmm.memfd(b"")
+        reader = threading.Thread(target=copy.write, args=[block], daemon=True)
+        reader.start()
+        return reader
+
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.hold(final_memory, "bulk")
+        a.migrate("tenant", relay, precopy_passes=0)
+        wait_until(lambda: RESUME in waiting.commands, "postcopy")
+        os.pwrite(waiting.memory.fileno(), b"y", 0)  # So that the zeros have a hole to punch.
+        with inode_locked(waiting.memory, offset=MiB):
+            readers = [touch(0)]
+            b.wait("tenant", lambda now: "the lock on its memory's file" in now.waiting_for)
+            readers.append(touch(200))
+            wait_until(lambda: 200 in relay.requested(), "a request for the next page")
+        relay.release()
+        assert a.wait("tenant").outcome == "completed"
+    for reader in readers:
+        reader.join()
     assert waiting.read() == tenant.read()
 
 

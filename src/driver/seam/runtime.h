@@ -72,6 +72,8 @@ class Runtime {
   // That the calling thread has used. This costs a system call.
   virtual Duration cpu_time() const = 0;
   virtual void sleep(Duration time) = 0;
+  // The calling thread may be about to sleep, so it must hold no Mutex. The simulator checks that.
+  virtual void check_holds_no_lock() const {}
 
   virtual std::unique_ptr<Event> make_event() = 0;
   virtual std::unique_ptr<Mutex> make_mutex() = 0;
