@@ -56,6 +56,7 @@ pageferry_library(agent
     migration/acceptor.cc
     migration/shelf.cc migration/steering.cc
     dry_run/agreement.cc
+    dry_run/capped_course.cc
     dry_run/dry_run.cc
     dry_run/inquiry.cc
     dry_run/sampler.cc
@@ -135,6 +136,7 @@ pageferry_test(agent
     migration/ledger_file_test.cc
     migration/steering_test.cc
     boot_guard/question_form_test.cc
+    dry_run/capped_course_test.cc
     dry_run/inquiry_test.cc
     dry_run/sampler_test.cc
     api/api_server_test.cc

@@ -29,6 +29,12 @@ def b(rig):
     return rig.host(address, {"link.listen": address, "launcher.command": launcher})
 
 
+def test_a_dry_run_says_that_a_vm_has_another_manager(a, b):
+    source = attached(a, "db", 7)
+    said = a.cli("migrate", source.name, *b.endpoint.cli_flags(), "--dry-run").stderr
+    assert "has a manager other than libvirt" in " ".join(said.split())
+
+
 def test_a_vmm_steers_only_its_own_migration(a, b):
     source, destination = attached(a, "db", 7), attached(b, "db", 7, incoming=True)
     with pytest.raises(ApiError, match="has a manager"):

@@ -119,6 +119,12 @@ def test_a_guest_reads_its_disk_through_qemu_storage_daemon_while_it_moves(rig):
     alpha, beta = verifying_hosts(cloud)
     domain = booted(cloud, plain)
 
+    # At this rate the guest outruns the link.
+    alpha.agent.cli("max-rate", "10Mbit").check_returncode()
+    foretold = alpha.agent.cli("--json", "migrate", "db1", "--to", "beta", "--dry-run").stdout
+    assert json.loads(foretold)["passes"] and not json.loads(foretold)["postcopy_s"]
+    alpha.agent.set_max_rate(0)
+
     crawling = Move(domain, alpha, beta, *CRAWL)
     crawling.await_progress()
     await_reads(domain)

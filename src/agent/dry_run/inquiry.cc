@@ -1,5 +1,6 @@
 #include "agent/dry_run/inquiry.h"
 
+#include <algorithm>
 #include <map>
 
 #include "agent/host/resources/host_facts.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 50ms;
+constexpr size_t kProbes = 8;
+constexpr Duration kTimeForProbes = 2s;
 
 std::unexpected<Error> fail_as_out_of_place() {
   return fail("its agent sent a frame that is out of place");
@@ -18,6 +21,7 @@ std::unexpected<Error> fail_as_out_of_place() {
 struct TimedReply {
   Reply reply;
   Duration round_trip{};
+  Duration kernels_round_trip{};
 };
 
 Result<TimedReply> exchange(const Host& host, const Record& record, Channel channel,
@@ -43,7 +47,8 @@ Result<TimedReply> exchange(const Host& host, const Record& record, Channel chan
     PF_TRY(wait());
   }
   auto time = [&]<typename Frame>(const Frame& frame) -> Result<TimedReply> {
-    if constexpr (std::is_constructible_v<Reply, Frame>) return TimedReply{frame, now() - asked};
+    if constexpr (std::is_constructible_v<Reply, Frame>)
+      return TimedReply{frame, now() - asked, connection.stream().tcp_state().shortest_round_trip};
     return fail_as_out_of_place();
   };
   return std::visit(time, *answer);
@@ -89,6 +94,16 @@ Result<> check_room_in_files(Host& host, const VmmSession& vmm, uint64_t hole_by
 
 }  // namespace
 
+// Even the quickest answer may have been held up by twice as much as the answers differ. The
+// slowest is left out, since a quiet host has such moments too.
+Duration round_trip_of_path(std::vector<Duration> answers, Duration kernels) {
+  std::ranges::sort(answers);
+  if (answers.size() > 2) answers.pop_back();
+  const Duration quickest = answers.front();
+  return std::clamp(quickest - 2 * (answers.back() - quickest), std::min(kernels, quickest),
+                    quickest);
+}
+
 Result<Reply> ask_for_reply(const Host& host, const Record& record, Channel channel,
                             const wire::Hello& hello, const Rest& rest) {
   return PF_TRY(exchange(host, record, channel, hello, rest)).reply;
@@ -96,9 +111,10 @@ Result<Reply> ask_for_reply(const Host& host, const Record& record, Channel chan
 
 Result<Inquiry> ask(const Host& host, const Record& record, Channel channel,
                     const wire::Hello& hello, const Rest& rest) {
-  const auto [reply, round_trip] = PF_TRY(exchange(host, record, channel, hello, rest));
+  const auto [reply, round_trip, kernels_round_trip] =
+      PF_TRY(exchange(host, record, channel, hello, rest));
   if (const auto* prospect = std::get_if<wire::Prospect>(&reply))
-    return Inquiry{*prospect, round_trip};
+    return Inquiry{*prospect, round_trip, kernels_round_trip};
   const auto* reject = std::get_if<wire::Reject>(&reply);
   if (reject == nullptr) return fail_as_out_of_place();
   return fail(reject->for_good ? Error::Kind::kRefused : Error::Kind::kPending, "{}",
@@ -120,7 +136,13 @@ Result<Inquiry> inquire(const Host& host, const Record& record, const Vm& vm, co
   if (!urgent) return fail("asking on its urgent port: {}", urgent.error().message);
   Result<Inquiry> bulk = ask(host, record, Channel::kBulk, hello, rest);
   if (!bulk) return fail("asking on its bulk port: {}", bulk.error().message);
-  urgent->round_trip = std::min(urgent->round_trip, bulk->round_trip);
+  std::vector answers{urgent->round_trip, bulk->round_trip};
+  for (const Instant end = now() + kTimeForProbes; answers.size() < kProbes && now() < end;) {
+    const Result<Inquiry> probe = ask(host, record, Channel::kUrgent, hello, rest);
+    if (!probe) break;
+    answers.push_back(probe->round_trip);
+  }
+  urgent->round_trip = round_trip_of_path(std::move(answers), urgent->kernels_round_trip);
   return urgent;
 }
 

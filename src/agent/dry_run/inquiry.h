@@ -11,7 +11,13 @@ namespace pageferry {
 struct Inquiry {
   wire::Prospect prospect;
   Duration round_trip{};
+  Duration kernels_round_trip{};  // The shortest that TCP has seen.
 };
+
+// The path's own round trip, by one or more `answers` that each took so long. On a busy host both
+// agents wait for cores, which a move's realtime threads and the kernel do not. But the kernel sees
+// only as far as the first proxy.
+Duration round_trip_of_path(std::vector<Duration> answers, Duration kernels);
 
 // Asks the destination of `record` on both its ports, as the migration would reach them. It fails
 // if that agent cannot be reached, is not to be trusted, or rejects the question. The answer also

@@ -24,6 +24,15 @@ TEST(Prospect, CountsEachPageSizeApartAndLeavesOutWhatOthersHaveReserved) {
               testing::ElementsAre(Pool{2 * kMiB, kGiB, 0}, Pool{kGiB, 36 * kGiB, 35 * kGiB}));
 }
 
+TEST(RoundTripOfPath, IsTheKernelsIfTheAgentsHaveWaitedForCores) {
+  EXPECT_EQ(round_trip_of_path({43ms, 23ms, 50ms, 47ms, 27ms, 11ms}, 400us), 400us);
+  EXPECT_EQ(round_trip_of_path({123ms, 103ms, 150ms, 147ms}, 80ms), 80ms);
+}
+
+TEST(RoundTripOfPath, ReachesBeyondAProxyIfTheAnswersAgree) {
+  EXPECT_EQ(round_trip_of_path({21ms, 20ms, 45ms, 20ms}, 30us), 18ms);
+}
+
 TEST(HostFacts, MemoryThatCannotBeCountedIsNotTakenForNone) {
   EXPECT_FALSE(available_small_pages(ScratchDir().path()));
 }

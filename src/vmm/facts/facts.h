@@ -52,6 +52,7 @@ struct Verdict {
   Way way = Way::kUnknown;
   std::string why;        // As in an error, a second sentence may say what to do.
   bool verifies = false;  // Its dirty log is of use only to a move that verifies.
+  bool forbids_postcopy = false;
 
   bool operator==(const Verdict&) const = default;
 };
