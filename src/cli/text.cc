@@ -133,10 +133,8 @@ std::string audit_of(const v1::Migration& m) {
 std::string transferred_of(const v1::Migration& m) {
   if (m.transferred_bytes() == 0) return "";
   std::string text = format_size(m.transferred_bytes());
-  if (has_ended(m) && m.total_s() > 0) {
-    text += fmt::format(", {} on average",
-                        format_rate({static_cast<double>(m.transferred_bytes()) / m.total_s()}));
-  }
+  if (has_ended(m) && m.rate_gbit() > 0)
+    text += fmt::format(", {} on average", format_rate(Rate::gbit(m.rate_gbit())));
   return text + (m.tls() ? ", with TLS" : ", NOT ENCRYPTED");
 }
 

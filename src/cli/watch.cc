@@ -35,6 +35,7 @@ void mark_waiting(v1::Migration& migration, ExitCode why) {
   migration.set_waiting_for(why == kNoAgent ? "this host's agent to answer again"
                                             : "the VMM to reattach to this host's agent");
   migration.clear_awaits_turn();
+  migration.clear_is_auditing();
   migration.clear_rate_gbit();
   migration.clear_time_left_s();
 }

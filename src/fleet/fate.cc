@@ -200,7 +200,7 @@ bool is_stranded(const v1::Claim& claim, const Host* from, const Host* to) {
   auto move = std::ranges::find_if(
       from->migrations, [&](const v1::Migration& m) { return is_it(claim, m, v1::ROLE_SOURCE); });
   if (move == from->migrations.end() || move->phase() != v1::PHASE_POSTCOPY ||
-      move->waiting_for().empty())
+      !is_in_trouble(*move))
     return false;
   if (to == nullptr || !to->present) return claim.to_is_dead();
   // The reboot alone proves nothing, since it may have come between the claim and the move.
@@ -216,7 +216,7 @@ bool is_disowned(const v1::Migration& departure, const Host* to) {
 
 bool depends_on_destination(const v1::Migration& departure, const Host* to) {
   return departure.role() == v1::ROLE_SOURCE && departure.phase() == v1::PHASE_POSTCOPY &&
-         !departure.waiting_for().empty() &&
+         is_in_trouble(departure) &&
          (to == nullptr ||
           std::ranges::count(to->completed, departure.id(), &v1::Migration::id) == 0);
 }

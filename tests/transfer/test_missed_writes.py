@@ -151,6 +151,20 @@ def test_the_destination_of_a_large_vm_awaits_its_sources_call_beyond_ten_second
         assert debrief_of(a, move).heard_facts and debrief_of(b, move).heard_facts
 
 
+def test_a_destination_still_takes_its_sources_call_once_that_is_overdue(rig, a, b):
+    for host in (a, b):
+        assert FakeVmm(bytes(MiB), incoming=host is b).attach(host)
+    with contextlib.closing(Relay(a, b)) as relay:
+        relay.let_hear(source=Stage.HANDED_OVER, destination=Stage.LOST)
+        move = a.migrate("fake", relay, precopy_passes=1).id
+        wait_until(b.migrations, "the move to reach b")
+        assert b.wait(move).outcome == "completed"
+        meanwhile = debrief_of(b, move)
+        relay.release()
+        assert debrief_of(a, move).heard_facts and debrief_of(b, move).heard_facts
+        assert "may still be auditing" in meanwhile.error and not debrief_of(b, move).error
+
+
 @pytest.mark.heavy
 def test_qemus_log_is_not_believed_while_another_process_can_write_the_memory(rig, a, b):
     leaving, arriving = Counting(rig, a, QEMU), Counting(rig, b, QEMU, incoming=True)

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kPatience = 10s;
 // The source of a move that has completed first audits it, and gets a second for this much memory.
 constexpr uint64_t kAuditedInASecond = kGiB;
+// An audit that is short of cores may take far longer.
+constexpr Duration kLongestAudit = 1h;
 // Enough for the largest trace over a round trip of 150 ms.
 constexpr Duration kLongestCall = 1min;
 // Each has a thread, and a peer that ends one migration after another must not pile them up.
@@ -183,7 +185,8 @@ bool Debriefs::is_pending(std::string_view id) {
   ScopedLock lock(mutex_);
   return std::ranges::any_of(appointments_, [&](const auto& entry) {
     std::shared_ptr<Appointment> appointment = entry.lock();
-    return appointment && to_string(appointment->record.id) == id;
+    return appointment && to_string(appointment->record.id) == id &&
+           (!appointment->is_overdue || appointment->was_called);
   });
 }
 
@@ -271,12 +274,28 @@ Result<> Debriefs::swap_halves(Appointment& appointment, const Half& own,
 
 Result<std::unique_ptr<Connection>> Debriefs::await_call(Appointment& appointment,
                                                          const Half& own) {
-  const uint64_t audited = own.record.stage == Stage::kCompleted ? own.memory_bytes : 0;
+  const bool is_audited = own.record.stage == Stage::kCompleted;
+  const auto audit = std::chrono::seconds(is_audited ? own.memory_bytes / kAuditedInASecond : 0);
+  // Sources that have gone must not take the threads of all other debriefs.
+  if (!is_called_within(appointment, kPatience + audit, /*is_overdue=*/false) && is_audited &&
+      held_ <= kMaxHeld / 2) {
+    v1::Recording meanwhile = own.recording;
+    meanwhile.mutable_debrief()->set_error(
+        "it has yet to call, and may still be auditing the move");
+    std::ignore = host_.history->save_recording(to_string(own.record.id), meanwhile);
+    is_called_within(appointment, kLongestAudit, /*is_overdue=*/true);
+  }
   ScopedLock lock(mutex_);
-  called_.wait_for(lock, kPatience + std::chrono::seconds(audited / kAuditedInASecond),
-                   [&]() PF_REQUIRES(mutex_) { return appointment.call || stopping_; });
   if (appointment.call) return std::move(appointment.call);
   return fail("{}", stopping_ ? "this host's agent was stopped" : "it did not call");
+}
+
+// Also returns true if the agent is stopping.
+bool Debriefs::is_called_within(Appointment& appointment, Duration patience, bool is_overdue) {
+  ScopedLock lock(mutex_);
+  appointment.is_overdue = is_overdue;
+  return called_.wait_for(lock, patience,
+                          [&]() PF_REQUIRES(mutex_) { return appointment.call || stopping_; });
 }
 
 void Debriefs::stop() {

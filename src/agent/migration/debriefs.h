@@ -36,6 +36,7 @@ class Debriefs {
   struct Appointment {
     const Record record;
     bool was_called = false;
+    bool is_overdue = false;  // It no longer counts as pending, but a late call is still taken.
     std::unique_ptr<Connection> call;  // The source's, which may come before we are ready.
   };
 
@@ -49,8 +50,9 @@ class Debriefs {
   std::optional<wire::Frame> adopt(Greeted& greeted);
 
   // Stores our half in the history, and then the peer's. The calling thread does the work, which
-  // takes little more than a minute at worst, after the source's audit. It does nothing for a
-  // migration that has not ended, or whose debrief an earlier agent has begun.
+  // takes little more than a minute at worst, after the source's audit, for which a destination
+  // waits up to an hour. It does nothing for a migration that has not ended, or whose debrief an
+  // earlier agent has begun.
   void hold(Appointment& appointment, const Half& own);
 
   // Makes all calls of hold() give up soon, now and from now on.
@@ -59,6 +61,7 @@ class Debriefs {
  private:
   Result<> swap_halves(Appointment& appointment, const Half& own, v1::Recording& recording);
   Result<std::unique_ptr<Connection>> await_call(Appointment& appointment, const Half& own);
+  bool is_called_within(Appointment& appointment, Duration patience, bool is_overdue);
 
   Host& host_;
   const EventFd stop_;  // It is never cleared.

@@ -32,6 +32,9 @@ class StatusWriter {
   const Ledger& ledger_;
   Shown& shown_;
   const bool was_over_;  // An earlier agent has shown its end.
+  // A summary has only the bytes of this agent and this attempt.
+  const Instant counts_since_;
+  const Duration earlier_turn_wait_;
   Instant sampled_at_;
   uint64_t sampled_bytes_ = 0;
   Rate rate_;

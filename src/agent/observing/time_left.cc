@@ -43,7 +43,7 @@ std::optional<Duration> TimeLeft::guess(const Summary& summary, Instant now) {
   return shown_;
 }
 
-// Only a source counts its waits. A destination knows when it last saw the migration in line.
+// No agent counts the time in line for which it was down.
 Duration TimeLeft::time_at_work(const Summary& summary, Instant now) const {
   Instant began = std::max(summary.record.started + summary.turn_wait, in_line_until_);
   return std::max<Duration>(now - began, 0s);

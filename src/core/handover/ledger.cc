@@ -131,6 +131,16 @@ Shown& Ledger::shown() const { return header().shown; }
 
 Marks& Ledger::marks() const { return header().marks; }
 
+Duration Ledger::turn_wait() const {
+  const Duration noted = std::atomic_ref(marks().turn_wait);
+  return is_plausible(Instant(noted)) ? noted : 0s;
+}
+
+void Ledger::add_turn_wait(Duration time) const {
+  if (time > 0s && is_plausible(Instant(time)))
+    std::atomic_ref(marks().turn_wait) = turn_wait() + time;
+}
+
 LastWord Ledger::last_word() const { return std::atomic_ref(marks().last_word); }
 
 void Ledger::note_last_word(LastWord word) const {

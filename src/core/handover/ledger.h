@@ -125,6 +125,7 @@ struct Marks {
   uint64_t whole_hole_bytes = 0;  // As the source's first Hello said.
   // The destination has promised the VM all other holes too, so it may take transparent huge pages.
   uint8_t fills_huge_pages = 0;
+  Duration turn_wait{};  // Only through the Ledger's methods.
 };
 
 // A source's `handed_over` may be of an attempt that it has left.
@@ -181,6 +182,9 @@ class Ledger : public BlockLedger {
   // Any thread may call these. Once the word has been heard or given up, that stands.
   LastWord last_word() const;
   void note_last_word(LastWord word) const;
+  // For how long the migration has waited for other VMs, under all agents. Only for show.
+  Duration turn_wait() const;
+  void add_turn_wait(Duration time) const;
   // It is final only once the VMM has gone.
   std::atomic_ref<ResumeNote> resume_note() const;
   // Tells the VMM's fence that a run which this attempt has marked did not happen.

@@ -25,7 +25,8 @@ Summary Source::summary(Instant now) const {
           .resumption = handover_.resumption(),
           .waiting_for = waiting_for(now),
           .turn_awaited = turn_awaited(now),
-          .turn_wait = turn_.waited(),
+          .turn_wait = std::max(ledger_.turn_wait(), turn_.waited()),
+          .is_auditing = stage() == kCompleted && next_task() == Task::kRelease,
           .standstill = standstill(now),
           .silent_since = lane_status_.down_since(),
           .is_held_back =
@@ -113,6 +114,9 @@ std::string Source::waiting_for(Instant now) const {
     return fmt::format("the VMM here to resume the VM, which keeps failing ({})", failure->view());
   if (waits_for_disk(task, ledger_.record(), settings_, now)) return std::string(kTheDisk);
   if (task == Task::kResume) return "the VMM here to resume the VM";
+  if (stage() == kCompleted && task == Task::kRelease &&
+      ledger_.record().ended <= now - settings_.notable_wait())
+    return "its audit of the memory that it has not sent again";
   if (has_ended(stage())) return {};
   if (handover_.has_left_attempt()) return "this agent to leave an attempt that has failed";
   if (handover_.is_held_in_doubt())

@@ -37,5 +37,16 @@ TEST_F(BesideAPostcopy, ItDoesNotWaitIfAnOperatorSaysNow) {
   EXPECT_LT(run(1min), 1s);
 }
 
+class AfterTheLastPage : public TestPair {};
+
+TEST_F(AfterTheLastPage, ASourceNamesALongAuditAndCallsItNoTrouble) {
+  ASSERT_TRUE(run_until([&] { return source_->next_task() == Task::kRelease; }));
+  EXPECT_EQ(source_->summary(now_).waiting_for, "");
+  const Summary later = source_->summary(now_ + 10s);
+  EXPECT_TRUE(later.is_auditing && later.waiting_for.contains("audit"));
+  ASSERT_TRUE(run_to_end());
+  EXPECT_FALSE(source_->summary(now_ + 10s).is_auditing);
+}
+
 }  // namespace
 }  // namespace pageferry
