@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 from pathlib import Path
 
 SYS_PIDFD_GETFD = 438
@@ -43,6 +44,14 @@ def descriptors(pid, name):
             if name in os.readlink(link):
                 found.append(link)
     return found
+
+
+def has_room_for_descriptors(pid):
+    """Whether its table holds 16,384 of them, or all that it may ever open, without growing."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    limits = Path(f"/proc/{pid}/limits").read_text()
+    most = int(re.search(r"Max open files +\d+ +(\d+)", limits)[1])
+    return int(re.search(r"FDSize:\s+(\d+)", status)[1]) >= min(most, 16384)
 
 
 def cpu_seconds(pid):

@@ -1,6 +1,5 @@
 #include "daemon/daemon.h"
 
-#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <systemd/sd-daemon.h>
@@ -10,6 +9,7 @@
 
 #include "base/check.h"
 #include "daemon/log.h"
+#include "os/descriptor.h"
 #include "os/wait.h"
 
 namespace pageferry {
@@ -75,9 +75,7 @@ void become_daemon() {
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &descriptors);
-  // Once there are threads, growing the table of descriptors stops whoever opens one for many
-  // milliseconds. That could be a lane that reconnects, so it is grown now.
-  Fd highest(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 4095));
+  grow_descriptor_table();  // Or a lane that reconnects could wait for that.
 }
 
 void serve_until_stopped(const Duties& duties) {

@@ -11,7 +11,7 @@ import support.libvirt.basics
 import support.libvirt.libvirt_11
 from libvirt import Cloud, Move
 from libvirt.host import QEMU_UID
-from rig import wait_until
+from rig import procfs, wait_until
 from support.fence.basics import ATTRIBUTE
 from support.fleets import happens
 from support.known import known_issue, the_known_issue
@@ -46,6 +46,11 @@ def suspended_in_mid_move(cloud, *flags):
     move.await_progress()
     alpha.virsh("suspend", "db1")
     return move, alpha, beta
+
+
+def test_qemu_need_not_grow_its_table_of_descriptors_as_the_domain_resumes(cloud):
+    move, _, beta = suspended_in_mid_move(cloud)
+    assert procfs.has_room_for_descriptors(beta.qemu(move.domain.name))
 
 
 def test_a_suspended_domain_runs_again_though_the_destination_is_silent(cloud):

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from rig import procfs
 from support.counting import Counting
 from support.images import move
 
@@ -43,3 +44,7 @@ def test_each_pci_device_is_mapped_in_one_step_and_as_it_was(rig, a, b, qemu):
     steps = re.split(r"flatview_new.*", arriving.log.read_text())
     bars = [re.findall(r"pci_update_mappings_add (\S+)", step) for step in steps]
     assert ["VGA", "VGA"] in bars
+
+
+def test_qemu_need_not_grow_its_table_of_descriptors_as_the_vm_resumes(rig, b, qemu):
+    assert procfs.has_room_for_descriptors(Counting(rig, b, qemu, incoming=True).process.pid)

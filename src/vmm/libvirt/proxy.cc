@@ -256,6 +256,7 @@ Proxy* running = nullptr;  // atexit() gives a function no context.
 [[gnu::constructor]] void start() {
   std::optional<Orders> orders = take_orders();
   if (!orders) return;
+  grow_descriptor_table();       // QEMU opens descriptors as it resumes a VM.
   running = new Proxy(*orders);  // QEMU may call into it until the very end.
   if (Result<> started = qemu::start_thread("pf-proxy", [] { running->run(); }); !started) {
     qemu::say(started.error().message);
