@@ -84,4 +84,13 @@ Result<std::vector<std::byte>> read_memfd(const Fd& memfd, uint64_t max_bytes) {
   return contents;
 }
 
+Result<MemfdView> MemfdView::map(const Fd& memfd, uint64_t bytes) {
+  if (bytes == 0) return MemfdView(nullptr, 0);
+  void* start = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED | MAP_POPULATE, memfd.get(), 0);
+  if (start == MAP_FAILED) return fail_errno("mapping a memfd");
+  return MemfdView(static_cast<std::byte*>(start), bytes);
+}
+
+void MemfdView::Unmap::operator()(std::byte* start) const { ::munmap(start, bytes); }
+
 }  // namespace pageferry

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -29,5 +30,24 @@ Result<uint64_t> memfd_size(const Fd& memfd);
 
 // The contents of such a memfd, unless they exceed `max_bytes`.
 Result<std::vector<std::byte>> read_memfd(const Fd& memfd, uint64_t max_bytes);
+
+// The first bytes of a memfd, mapped for reading. That takes a tenth of the time of a copy, most of
+// which goes on faulting its memory in. The file must not shrink meanwhile.
+class MemfdView {
+ public:
+  static Result<MemfdView> map(const Fd& memfd, uint64_t bytes);
+
+  std::span<const std::byte> bytes() const { return {start_.get(), start_.get_deleter().bytes}; }
+
+ private:
+  struct Unmap {
+    void operator()(std::byte* start) const;
+    size_t bytes;
+  };
+
+  MemfdView(std::byte* start, size_t bytes) : start_(start, Unmap{bytes}) {}
+
+  std::unique_ptr<std::byte, Unmap> start_;
+};
 
 }  // namespace pageferry

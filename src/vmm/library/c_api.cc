@@ -63,6 +63,10 @@ Result<> append(pageferry_state& state, std::span<const std::byte> bytes) {
   if (bytes.size() > kMaxStateBytes - state.bytes.size()) {
     return fail(kInvalid, "a VM's state is at most {}", format_size(kMaxStateBytes));
   }
+  // A short trailer should not have all that came before it copied, while the VM stands still.
+  constexpr size_t kRoomForMore = 256 * kKiB;
+  if (const size_t needed = state.bytes.size() + bytes.size(); needed > state.bytes.capacity())
+    state.bytes.reserve(std::max(needed + kRoomForMore, 2 * state.bytes.size()));
   state.bytes.insert(state.bytes.end(), bytes.begin(), bytes.end());
   return {};
 }

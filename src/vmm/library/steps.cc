@@ -115,7 +115,11 @@ Result<> Steps::load(const Fd& state) {
 }
 
 Result<> Steps::read_and_load(const Fd& state) {
-  std::vector<std::byte> bytes = PF_TRY(read_memfd(state, kMaxStateBytes));
+  const uint64_t size = PF_TRY(memfd_size(state));
+  if (size > kMaxStateBytes)
+    return fail(Error::Kind::kInvalid, "a VM's state is at most {}", format_size(kMaxStateBytes));
+  const MemfdView view = PF_TRY(MemfdView::map(state, size));
+  const std::span bytes = view.bytes();
   Result<> passed;
   PF_TRY(run_unless_forbidden("load", true, [&] {
     passed = fence_.before_load(bytes);
