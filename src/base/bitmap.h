@@ -22,7 +22,10 @@ class Bitmap {
   Bitmap(std::span<uint64_t> words, Index limit) : words_(words.first(words_for(limit))) {}
 
   bool operator[](Index index) const { return (word(index) >> index.value % kBits & 1) != 0; }
-  void set(Index index, bool value) const { set({index, index + 1}, value); }
+  void set(Index index, bool value) const {
+    const uint64_t bit = uint64_t{1} << index.value % kBits;
+    store(index, value ? word(index) | bit : word(index) & ~bit);
+  }
   void set(Range<Index> range, bool value) const {
     for (Index at = range.first; at < range.limit; at = next_word(at)) {
       uint64_t bits = bits_of({at, range.limit});
@@ -35,14 +38,22 @@ class Bitmap {
     store(first, before | bits);
     return bits & ~before;
   }
+  // Clears some of the 64 bits from `first` on, which starts a word. Returns those that were set.
+  uint64_t clear_in_word(Index first, uint64_t bits) const {
+    uint64_t before = word(first);
+    if ((before & bits) != 0) store(first, before & ~bits);
+    return before & bits;
+  }
 
   // The first index in `range` whose bit has that value, or else the range's limit.
   Index find(bool value, Range<Index> range) const {
-    for (Index at = range.first; at < range.limit; at = next_word(at)) {
-      uint64_t found = (value ? word(at) : ~word(at)) & bits_of({at, range.limit});
-      if (found != 0) return {at.value / kBits * kBits + std::countr_zero(found)};
-    }
-    return range.limit;
+    if (range.first >= range.limit) return range.limit;
+    const uint64_t* const last = &word({range.limit.value - 1});
+    const uint64_t* at = &word(range.first);
+    const uint64_t flip = value ? 0 : ~uint64_t{0};
+    uint64_t found = (*at ^ flip) & ~first_blocks(range.first.value % kBits);
+    while (found == 0 && at != last) found = *++at ^ flip;
+    return std::min(Index{(at - words_.data()) * kBits + std::countr_zero(found)}, range.limit);
   }
   // Calls `visit(run)` for each run of bits in `range` that have that value, in order.
   void for_each_run(bool value, Range<Index> range, auto visit) const {

@@ -1,7 +1,5 @@
 #include "base/block_set.h"
 
-#include "base/prefetch.h"
-
 namespace pageferry {
 
 uint64_t BlockSet::bytes(ChunkRange chunks) const {
@@ -20,13 +18,21 @@ uint64_t BlockSet::add(ChunkIndex chunk, BlockMask blocks) const {
 }
 
 uint64_t BlockSet::add(const MostOf& most) const {
+  constexpr size_t kExceptionsAhead = 16;
   uint64_t added = 0;
-  ChunkIndex from = most.chunks.first;
-  for (auto [chunk, blocks] : most.exceptions) {
-    added += fill({from, chunk}) + add(chunk, blocks);
-    from = chunk + 1;
+  std::span rest = most.exceptions;
+  for (ChunkIndex first{most.chunks.first.value / kWordChunks * kWordChunks};
+       first < most.chunks.limit; first = first + kWordChunks) {
+    uint64_t chunks = first_blocks(most.chunks.limit - first);
+    if (first < most.chunks.first) chunks &= ~first_blocks(most.chunks.first - first);
+    for (; !rest.empty() && rest.front().chunk < first + kWordChunks; rest = rest.subspan(1)) {
+      if (rest.size() > kExceptionsAhead) prefetch(rest[kExceptionsAhead].chunk);
+      chunks &= ~(uint64_t{1} << (rest.front().chunk - first));
+      added += add(rest.front().chunk, rest.front().blocks);
+    }
+    added += fill(first, chunks);
   }
-  return added + fill({from, most.chunks.limit});
+  return added;
 }
 
 void BlockSet::remove(ChunkRange chunks) const {
@@ -45,11 +51,12 @@ void BlockSet::put(ChunkIndex chunk, BlockMask blocks) const {
   whole_.set(chunk, false);
 }
 
-uint64_t BlockSet::fill(ChunkRange chunks) const {
-  uint64_t before = bytes(chunks);
-  whole_.set(chunks, true);
-  in_part_.set(chunks, false);
-  return chunks.size() * kChunkBytes - before;
+uint64_t BlockSet::fill(ChunkIndex first, uint64_t chunks) const {
+  const uint64_t fresh = whole_.set_in_word(first, chunks);
+  uint64_t added = std::popcount(fresh) * kChunkBytes;
+  for (uint64_t left = in_part_.clear_in_word(first, chunks) & fresh; left != 0; left &= left - 1)
+    added -= bytes_of(masks_[first + std::countr_zero(left)]);
+  return added;
 }
 
 }  // namespace pageferry

@@ -4,6 +4,7 @@
 
 #include "base/bitmap.h"
 #include "base/block_map.h"
+#include "base/prefetch.h"
 
 namespace pageferry {
 
@@ -46,6 +47,8 @@ class BlockSet {
   BlockMask operator[](ChunkIndex chunk) const {
     return whole_[chunk] ? kAllBlocks : in_part_[chunk] ? masks_[chunk] : 0;
   }
+  // Asks for the chunk's mask ahead of its use. Scattered masks are each a miss of the cache.
+  void prefetch(ChunkIndex chunk) const { prefetch_mask(masks_[chunk]); }
   const Bitmap<ChunkIndex>& whole_chunks() const { return whole_; }
   uint64_t bytes(ChunkRange chunks) const;
   uint64_t bytes() const { return bytes({{}, limit_}); }
@@ -58,9 +61,11 @@ class BlockSet {
 
  private:
   using Bits = Bitmap<ChunkIndex>;
+  static constexpr uint64_t kWordChunks = 64;
 
   void put(ChunkIndex chunk, BlockMask blocks) const;
-  uint64_t fill(ChunkRange chunks) const;
+  // Adds some of the 64 chunks from `first` on, which starts a word.
+  uint64_t fill(ChunkIndex first, uint64_t chunks) const;
 
   Bits whole_;
   Bits in_part_;  // It counts only where the chunk is not whole.

@@ -11,4 +11,7 @@ inline void prefetch_masks_after(const uint64_t& mask) {
   asm volatile("prefetchw 256(%0)" : : "r"(&mask));
 }
 
+// Asks for this mask, in order to write it.
+inline void prefetch_mask(const uint64_t& mask) { asm volatile("prefetchw (%0)" : : "r"(&mask)); }
+
 }  // namespace pageferry

@@ -39,9 +39,11 @@ MostOf CleanBlocks::proven(ChunkRange chunks, std::vector<ChunkBlocks>& exceptio
   ChunkIndex chunk = first_doubtful(chunks);
   for (; chunk < chunks.limit && exceptions.size() < kMaxExceptions;
        chunk = first_doubtful({chunk + 1, chunks.limit})) {
-    exceptions.push_back({chunk, clean_[chunk]});
+    exceptions.push_back({chunk});
     if (PF_BUG(exception_left_out)) ++chunk;
   }
+  // In a loop of their own, the misses of the cache overlap.
+  for (ChunkBlocks& exception : exceptions) exception.blocks = clean_[exception.chunk];
   return {{chunks.first, chunk}, exceptions};
 }
 
