@@ -67,17 +67,18 @@ bool may_be_copy(const ImageTraits& here, const ImageTraits& there) {
 }
 
 // For an image that has taken no mirror, and has no receipt of one. An old copy, or one that was
-// made anew from the same template, may differ only between the samples. So those count only for a
+// made anew from the same template, may differ only in other sectors. So sectors count only for a
 // volume, which can have neither a receipt nor the source's time. Two NBD servers may use one name.
-Result<> check_in_place_of_mirror(const ImageTraits& here, const ImageTraits& there) {
+Result<> check_in_place_of_mirror(const DiskTraits& source, const DiskTraits& destination) {
+  const ImageTraits &here = source.images[0], &there = destination.images[0];
   if (there.inode != 0) {
     return fail(kRefused,
                 "an image at the destination is neither the VM's file nor an exact copy: {}. Give "
                 "it the source's {}{}",
                 there.name, here.name, here.inode != 0 ? ", as by `cp -p`" : " itself");
   }
-  const bool is_same = here.data_digest != 0
-                           ? here.data_digest == there.data_digest
+  const bool is_same = !source.sectors.empty()
+                           ? source.sectors == destination.sectors
                            : !here.storage.empty() && here.storage == there.storage;
   if (is_same) return {};
   return fail(
@@ -85,6 +86,14 @@ Result<> check_in_place_of_mirror(const ImageTraits& here, const ImageTraits& th
       "the disk was being copied, and {} at the destination is not known to hold that copy. "
       "Give it the source's {}",
       there.name, here.name);
+}
+
+// A sector that the destination could not read proves nothing.
+bool lacks_a_write(const DiskTraits& source, const DiskTraits& destination) {
+  return std::ranges::any_of(destination.sectors, [&](const auto& read) {
+    const auto written = source.sectors.find(read.first);
+    return written != source.sectors.end() && written->second != read.second;
+  });
 }
 
 // A host may keep its copy of a base on a network file system, where only samples of it are read.
@@ -155,6 +164,8 @@ void DiskTraits::parse_details(const std::string& text) {
   for (ImageTraits& image : disk.images) words >> std::quoted(image.storage);
   if (!words) return;
   words >> disk.keeps_bases;  // fa98b1fa does not say.
+  words >> std::quoted(disk.format);
+  for (uint64_t offset = 0, digest = 0; words >> offset >> digest;) disk.sectors[offset] = digest;
   *this = std::move(disk);
 }
 
@@ -163,6 +174,8 @@ std::string DiskTraits::details() const {
   words << takes_another_cd;
   for (const ImageTraits& image : images) words << ' ' << std::quoted(image.storage);
   words << ' ' << keeps_bases;
+  if (!format.empty()) words << ' ' << std::quoted(format);
+  for (const auto& [offset, digest] : sectors) words << ' ' << offset << ' ' << digest;
   return words.str();
 }
 
@@ -175,6 +188,14 @@ bool needs_comparing(const DiskTraits& source, const DiskTraits& destination, si
   return level > 0 && source.keeps_bases &&
          !(is_novas_blank_base(source.images[level]) &&
            is_novas_blank_base(destination.images[level]));
+}
+
+// Each host's NBD server may use one name for a volume of its own.
+bool needs_sectors(const DiskTraits& source, const DiskTraits& destination) {
+  const ImageTraits &here = source.images[0], &there = destination.images[0];
+  if (source.is_copied) return !destination.is_copied && there.inode == 0;
+  if (here.inode != 0 || there.inode != 0) return !has_same_inode(here, there);
+  return here.storage.empty() || here.storage != there.storage || here.storage.starts_with("nbd:");
 }
 
 Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination) {
@@ -210,7 +231,7 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                   there.storage, here.storage, here.name);
     }
     if (level == 0 && source.is_at_rest && is_mirrored(source)) {
-      PF_TRY(check_in_place_of_mirror(here, there));
+      PF_TRY(check_in_place_of_mirror(source, destination));
       continue;
     }
     bool may_change = here.is_writable && !source.is_at_rest;
@@ -233,7 +254,11 @@ Result<> check_same_disk(const DiskTraits& source, const DiskTraits& destination
                 "it the source's {}, as by `cp -p`",
                 there.name, here.name);
   }
-  return {};
+  if (source.is_copied || !lacks_a_write(source, destination)) return {};
+  return fail(kRefused,
+              "{} at the destination lacks the VM's last writes, so it is another disk or an older "
+              "copy. Give it the source's {}, or mark the disk as shareable if others write it too",
+              destination.images[0].name, source.images[0].name);
 }
 
 bool needs_change_of_cd(const DiskTraits& source, const DiskTraits& destination) {

@@ -95,7 +95,8 @@ TEST_F(SameDisk, HasTheSameSamplesIfItIsADeviceWithoutAnIdentity) {
 TEST_F(SameDisk, IsNoFileWithEqualSamplesIfItsMirrorWentElsewhere) {
   source.is_copied = true;
   ImageTraits &here = source.images[0], &there = destination.images[0];
-  here.digest = there.digest = here.data_digest = there.data_digest = 7;
+  here.digest = there.digest = 7;
+  source.sectors = destination.sectors = {{0, 7}};
   ++there.inode;
   EXPECT_TRUE(fits()) << "a copy that has kept its time";
   ++there.modified_ns;
@@ -104,17 +105,40 @@ TEST_F(SameDisk, IsNoFileWithEqualSamplesIfItsMirrorWentElsewhere) {
   EXPECT_FALSE(fits());
 }
 
-TEST_F(SameDisk, IsAVolumeWithEqualSamplesOrElseTheSameIdIfItsMirrorWentElsewhere) {
+TEST_F(SameDisk, IsAVolumeWithEqualSectorsOrElseTheSameIdIfItsMirrorWentElsewhere) {
   source.images = destination.images = {{.name = "/v", .is_writable = true}};
   source.is_copied = true;
   ImageTraits &here = source.images[0], &there = destination.images[0];
   EXPECT_FALSE(fits());
   here.storage = there.storage = "nbd:v";
-  EXPECT_TRUE(fits()) << "fa98b1fa reads no samples";
-  here.data_digest = 7;
-  for (uint64_t digest : {0, 7, 8}) {
-    there.data_digest = digest;
+  EXPECT_TRUE(fits()) << "fa98b1fa tells of no sectors";
+  source.sectors = {{0, 7}};
+  EXPECT_FALSE(fits());
+  for (uint64_t digest : {7, 8}) {
+    destination.sectors = {{0, digest}};
     EXPECT_EQ(fits(), digest == 7);
+  }
+}
+
+TEST_F(SameDisk, IsNoVolumeThatLacksALastWrite) {
+  source.images = destination.images = {{.name = "/v", .is_writable = true}};
+  source.format = "raw";
+  source.sectors = {{0, 7}, {512, 8}};
+  const Traits traits{.disks = {{"00:02", source}}};
+  EXPECT_EQ(Traits::parse(traits.text()), traits);
+  destination.sectors = {{0, 7}};
+  EXPECT_TRUE(fits()) << "the other sector could not be read";
+  destination.sectors[512] = 9;
+  EXPECT_FALSE(fits());
+}
+
+TEST_F(SameDisk, IsReadOnlyIfNothingElseIdentifiesIt) {
+  EXPECT_FALSE(needs_sectors(source, destination));
+  ++destination.images[0].inode;
+  EXPECT_TRUE(needs_sectors(source, destination));
+  for (const std::string storage : {"", "nbd:v", "lvm:v"}) {
+    source.images = destination.images = {{.name = "/v", .storage = storage}};
+    EXPECT_EQ(needs_sectors(source, destination), storage != "lvm:v");
   }
 }
 

@@ -11,8 +11,7 @@ from libvirt.host import QEMU_UID
 from rig import procfs, wait_until
 from rig.process import Process
 from rig.units import MiB
-from support.known import known_issue, the_known_issue
-from support.libvirt.basics import held_at_the_offer, moved
+from support.libvirt.basics import CRAWL, FLAT_OUT, held_at_the_offer, moved
 from support.libvirt.halted import halted
 from support.libvirt.second_attempt import (
     await_domain,
@@ -21,6 +20,7 @@ from support.libvirt.second_attempt import (
     kill_both,
     xml_of,
 )
+from support.qemu.hanging_reads import HangingReads
 from support.qemu.images import NO_COPY, run
 
 newer_cloud = support.libvirt.libvirt_11.cloud
@@ -95,10 +95,17 @@ def test_a_copy_of_the_top_image_alone_needs_the_same_base_under_libvirt_11(newe
     check_bases(newer_cloud)
 
 
-def kept_after_a_copy(cloud, alpha, beta, own, copy, format, own_format=None):
+def prolong_precopy(host):
+    with open(procfs.descriptors(host.qemu("db1"), "memory-backend")[0], "r+b") as memory:
+        os.pwrite(memory.fileno(), b"\1" * (32 * MiB), 16 * MiB)
+
+
+def kept_after_a_copy(cloud, alpha, beta, own, copy, format, own_format=None, writes=()):
     domain = halted(cloud, alpha, disk_on(own, own_format or format))
-    with open(procfs.descriptors(alpha.qemu("db1"), "memory-backend")[0], "r+b") as memory:
-        os.pwrite(memory.fileno(), b"\1" * (32 * MiB), 16 * MiB)  # So that precopy lasts.
+    for write in writes:
+        command = f'qemu-io -d virtio-disk0/virtio-backend "write {write}"'
+        assert not alpha.virsh("qemu-monitor-command", "db1", "--hmp", command).strip()
+    prolong_precopy(alpha)
     held_at_the_offer(domain, alpha, beta, "--copy-storage-all", *on_disk(alpha, copy, format))
     kill_both(alpha, beta)
 
@@ -157,8 +164,7 @@ def two_volumes(rig, cloud):
 
 def check_retries_on_volumes(rig, cloud, format, is_served):
     alpha, beta = hooked(cloud, "alpha", "beta")
-    own = create(cloud.storage / "own", format)
-    run("qemu-io", "-f", format, "-c", "write 0 4k", own)
+    own = create(cloud.storage / "own", format, pattern=1)
     copy, empty = two_volumes(rig, cloud)
     kept_after_a_copy(
         cloud, alpha, beta, serve(rig, own) if is_served else own, copy, "raw", format
@@ -193,13 +199,29 @@ def test_a_disk_is_copied_while_the_storage_of_its_base_hangs(rig):
     os.kill(server, signal.SIGCONT)
 
 
-@known_issue("a retry takes a volume that differs from the copy only between the samples")
-def test_a_retry_refuses_a_volume_that_lacks_an_unsampled_write(rig):
-    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
-    copy, empty = two_volumes(rig, cloud)
-    kept_after_a_copy(
-        cloud, alpha, beta, create(cloud.storage / "own", "raw", pattern=1), copy, "raw"
+def test_a_disk_is_copied_although_its_own_storage_hangs_once_the_mirror_is_ready(rig):
+    cloud = Cloud(rig)
+    alpha, beta = cloud.hosts("alpha", "beta")
+    own, copy = create(cloud.storage / "own", "raw", pattern=1), create(
+        cloud.storage / "copy", "raw"
     )
-    is_taken = retries_on(cloud, alpha, beta, copy, empty, NOT_THE_COPY)
-    with the_known_issue():
-        assert not is_taken
+    storage = HangingReads(serve(rig, own))
+    domain = halted(cloud, alpha, disk_on(storage.socket, "raw"))
+    prolong_precopy(alpha)
+    move = Move(domain, alpha, beta, *CRAWL, "--copy-storage-all", *on_disk(alpha, copy, "raw"))
+    move.await_progress()
+    storage.hang()
+    alpha.virsh("migrate-setspeed", "db1", FLAT_OUT)
+    wait_until(lambda: alpha.agent.status("db1").outcome == "completed", "the move to complete")
+    assert_same_data(own, copy)
+
+
+def test_a_retry_refuses_a_volume_that_lacks_the_guests_last_write(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    own = create(cloud.storage / "own")
+    copy, old = two_volumes(rig, cloud)
+    run("qemu-io", "-fqcow2", "-c", "write -P 1 0 8M", own)
+    run("qemu-io", "-fraw", "-c", "write -P 1 0 8M", f"nbd+unix:///db1?socket={old}")
+    kept_after_a_copy(cloud, alpha, beta, own, copy, "raw", "qcow2", writes=["-P 2 100k 4k"])
+    assert not retries_on(cloud, alpha, beta, copy, old, NOT_THE_COPY)
+    assert retries_on(cloud, alpha, beta, copy, copy, NOT_THE_COPY)

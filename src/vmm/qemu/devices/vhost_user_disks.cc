@@ -86,7 +86,6 @@ Result<> VhostUserDisks::check_drained() const {
 // The configuration of virtio-blk begins with the number of sectors. A backend need not tell QEMU
 // that its volume has grown, so a destination may find more there, as on any raw disk.
 Traits::Disks VhostUserDisks::describe() const {
-  constexpr uint64_t kSectorBytes = 512;
   Traits::Disks disks;
   for (Object* disk : sockets_.find_devices("vhost-user-blk")) {
     std::unique_ptr<char, decltype(qemu_.g_free)> address(qemu_.qdev_get_dev_path(disk),

@@ -1,9 +1,11 @@
 #include "vmm/qemu/disks/block_graph.h"
 
+#include <dlfcn.h>
 #include <malloc.h>
 
 #include <algorithm>
 #include <cstddef>
+#include <ranges>
 #include <span>
 #include <string_view>
 
@@ -11,11 +13,21 @@ namespace pageferry::qemu::block_layer {
 
 constexpr unsigned kRoleHoldsData = 0x1;
 constexpr size_t kMostBytesToName = 128;
+constexpr size_t kWordsToDriver = 3;  // Only flags come before it.
 
 Driver* find_driver_in(BlockDriverState* node, void* functions) {
-  std::span words(reinterpret_cast<void**>(node), 3);  // Only flags come before it.
+  std::span words(reinterpret_cast<void**>(node), kWordsToDriver);
   auto found = std::ranges::find(words, functions);
   return found != words.end() ? reinterpret_cast<Driver*>(&*found) : nullptr;
+}
+
+// A driver is a variable of QEMU or of a module, and starts with its name.
+void** find_driver_named(BlockDriverState* node, const char* name) {
+  for (void** word :
+       std::span(reinterpret_cast<void***>(node), kWordsToDriver) | std::views::reverse) {
+    if (Dl_info object{}; ::dladdr(word, &object) != 0 && *word == name) return word;
+  }
+  return nullptr;
 }
 
 const char* find_options_in(BlockDriverState* node) {

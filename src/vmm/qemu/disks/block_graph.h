@@ -33,6 +33,10 @@ struct Driver {
 // Null unless the node has those functions.
 Driver* find_driver_in(BlockDriverState* node, void* functions);
 
+// The node's own BlockDriver, or null. `name` is QEMU's very pointer to that driver's name, which
+// several drivers may have.
+void** find_driver_named(BlockDriverState* node, const char* name);
+
 // The node's name if that is a list of options, and otherwise null. Call bdrv_refresh_filename()
 // first.
 const char* find_options_in(BlockDriverState* node);

@@ -169,16 +169,32 @@ int in_context_of(BlockDriverState* node, auto call) {
 }
 
 // The host's cache would answer for storage that has gone.
-void uncache_start(int fd) { ::posix_fadvise(fd, 0, 2 * kMiB, POSIX_FADV_DONTNEED); }
+// It drops only whole folios, which may be as large as this.
+void uncache_around(int fd, uint64_t offset) {
+  constexpr uint64_t kFolioBytes = 2 * kMiB;
+  ::posix_fadvise(fd, static_cast<off_t>(offset - offset % kFolioBytes), kFolioBytes,
+                  POSIX_FADV_DONTNEED);
+}
+
+// `into` must not reach across a boundary of 4 KiB.
+bool read_uncached(int fd, uint64_t offset, std::span<unsigned char> into) {
+  uncache_around(fd, offset);
+  alignas(4 * kKiB) std::array<char, 4 * kKiB> block;  // As O_DIRECT needs it on any device.
+  const uint64_t skipped = offset % block.size();
+  const ssize_t count =
+      ::pread(fd, block.data(), block.size(), static_cast<off_t>(offset - skipped));
+  if (std::cmp_less(count, skipped + into.size())) return false;
+  std::ranges::copy(std::span(block).subspan(skipped, into.size()), into.begin());
+  return true;
+}
 
 bool can_read_start(int fd) {
-  uncache_start(fd);
-  alignas(4 * kKiB) std::array<char, 4 * kKiB> block;  // As O_DIRECT needs it on any device.
-  return ::pread(fd, block.data(), block.size(), 0) > 0;
+  std::array<unsigned char, 1> byte{};
+  return read_uncached(fd, 0, byte);
 }
 
 int read_start(BdrvChild* storage) {
-  if (int fd = descriptor_of(storage->node); fd >= 0) uncache_start(fd);
+  if (int fd = descriptor_of(storage->node); fd >= 0) uncache_around(fd, 0);
   std::array<char, 512> sector;
   return in_context_of(storage->node,
                        [&] { return qemu().read(storage, 0, sector.size(), sector.data(), 0); });
@@ -284,7 +300,7 @@ std::string address_of(const Exports& exports, BlockBackend* backend, const std:
   return address.starts_with("/machine/peripheral-anon/") ? top : address;
 }
 
-Result<Image> image_of(BlockDriverState* node) {
+Result<Image> image_of(BlockDriverState* node, Files files) {
   std::array<char, PATH_MAX> backing_name{};
   qemu().backing_name(node, backing_name.data(), backing_name.size());
   Image image{.traits = {.name = file_of(node),
@@ -292,7 +308,7 @@ Result<Image> image_of(BlockDriverState* node) {
                          .is_writable = (qemu().flags(node) & kWritable) != 0},
               .kind = {.is_qcow2 = driver_of(node) == "qcow2",
                        .has_base = qemu().backing_child(node) != nullptr}};
-  if (int fd = descriptor_of(node); fd >= 0) {
+  if (int fd = files == Files::kCopied ? descriptor_of(node) : -1; fd >= 0) {
     image.file = Fd(::fcntl(fd, F_DUPFD_CLOEXEC, 0));
     if (!image.file) return fail_errno("copying QEMU's descriptor of {}", image.traits.name);
   }
@@ -303,7 +319,7 @@ std::vector<BdrvChild*> parts_of(BdrvChild* image) {
   return parts_beside(qemu().primary_child(image->node));
 }
 
-Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain,
+Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain, Files files,
                    std::vector<Drive>& drives) {
   for (size_t level = 0; level < chain.size(); ++level) {
     for (BdrvChild* child : parts_of(chain[level])) {
@@ -313,7 +329,8 @@ Result<> add_parts(const Drive& whole, const std::vector<BdrvChild*>& chain,
       part.traits.is_copied = whole.traits.is_copied;
       part.traits.keeps_bases = whole.traits.keeps_bases;
       if (level > 0) part.images.push_back({.traits = {.name = whole.images[0].traits.name}});
-      part.images.push_back(PF_TRY(image_of(child->node)));
+      part.images.push_back(PF_TRY(image_of(child->node, files)));
+      if (level == 0) part.top = child;
       part.images.back().traits.is_writable = whole.images[level].traits.is_writable;
       part.images.back().traits.is_shared = whole.images[level].traits.is_shared;
     }
@@ -402,7 +419,7 @@ std::vector<Node> nodes() {
   return found;
 }
 
-Result<std::vector<Drive>> drives(const Exports& exports) {
+Result<std::vector<Drive>> drives(const Exports& exports, Files files) {
   std::vector<Drive> found;
   for (BlockBackend* backend : all(qemu().next_backend)) {
     if (qemu().device(backend) == nullptr || qemu().root(backend) == nullptr) continue;
@@ -410,7 +427,7 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     drive.is_flash = is_flash(exports, backend);
     drive.is_cd = qemu().has_tray(backend);
     std::vector<BdrvChild*> chain = chain_of(backend);
-    for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node)));
+    for (BdrvChild* image : chain) drive.images.push_back(PF_TRY(image_of(image->node, files)));
     drive.top = chain[0];
     drive.images[0].traits.is_shared = lets_others_write(backend);
     drive.address = address_of(exports, backend, drive.images[0].traits.name);
@@ -419,24 +436,30 @@ Result<std::vector<Drive>> drives(const Exports& exports) {
     drive.traits.is_copied = awaits_vm() ? has_another_writer(chain[0]->node) : mirrored != nullptr;
     drive.traits.keeps_bases = drive.traits.is_copied && !mirrors_whole_chain(mirrored);
     drive.traits.bytes = std::max<int64_t>(qemu().length(chain[0]->node), 0);
-    PF_TRY(add_parts(drive, chain, found));
+    PF_TRY(add_parts(drive, chain, files, found));
     found.push_back(std::move(drive));
   }
   return found;
 }
 
-uint64_t digest_of_guests_samples(const Drive& drive, uint64_t bytes) {
-  if (drive.top == nullptr || !qemu().can_read) return 0;
-  std::vector<unsigned char> piece;
-  auto read = [&](uint64_t offset, uint64_t count) {
-    piece.resize(count);
-    const int error = in_context_of(drive.top->node, [&] {
-      return qemu().read(drive.top, static_cast<int64_t>(offset), std::ssize(piece), piece.data(),
-                         0);
-    });
-    return std::span(piece).first(error == 0 ? count : 0);
-  };
-  return digest_of_samples(read, bytes);
+std::string format_of(const Drive& drive) {
+  BlockDriverState* node = drive.top->node;
+  return std::string(storage_of(node) == node ? "raw" : driver_of(node));
+}
+
+// QEMU takes a file for as long as it was when it was opened, and would give zeros beyond that.
+bool read_sector(const Drive& drive, View view, uint64_t offset,
+                 std::span<unsigned char, kSectorBytes> into) {
+  BdrvChild* child = drive.top;
+  if (view == View::kStorages) {
+    if (int fd = descriptor_of(child->node); fd >= 0) return read_uncached(fd, offset, into);
+    while (BdrvChild* lower = qemu().primary_child(child->node)) child = lower;
+  }
+  const auto start = static_cast<int64_t>(offset);
+  if (!qemu().can_read || qemu().length(child->node) - std::ssize(into) < start) return false;
+  return in_context_of(child->node, [&] {
+           return qemu().read(child, start, std::ssize(into), into.data(), 0);
+         }) == 0;
 }
 
 Result<std::vector<WritableDisk>> writable_disks(const Exports& exports) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -43,14 +44,21 @@ struct Drive {
   bool is_cd = false;
   DiskTraits traits;  // Without the images.
   std::vector<Image> images;
-  BdrvChild* top = nullptr;  // It lasts as long as the big lock is held. A further file has none.
+  BdrvChild* top = nullptr;  // It lasts while the big lock is held. A base's file has none.
 };
 
-Result<std::vector<Drive>> drives(const Exports& exports);
+// Closing a copy of a descriptor can take a round trip to the storage.
+enum class Files { kCopied, kLeftOut };
+Result<std::vector<Drive>> drives(const Exports& exports, Files files = Files::kCopied);
 
-// Of samples of what the guest would read from the drive's first `bytes`, or 0. QEMU reads them, so
-// this cannot be given up. No other QEMU may have written the image since this one opened it.
-uint64_t digest_of_guests_samples(const Drive& drive, uint64_t bytes);
+// The driver of the drive's top image, or "raw" if there is none above the storage.
+std::string format_of(const Drive& drive);
+
+// The guest's view is right only if no other QEMU has written the image since this one opened it.
+enum class View { kGuests, kStorages };
+// Returns whether it could read that sector of the top image. This cannot be given up.
+bool read_sector(const Drive& drive, View view, uint64_t offset,
+                 std::span<unsigned char, kSectorBytes> into);
 
 struct WritableDisk {
   // Of each image, the top one first. The name that `query-block` gives an image may be the options

@@ -8,6 +8,7 @@
 #include "os/side_by_side.h"
 #include "os/storage_identity.h"
 #include "os/wait.h"
+#include "vmm/qemu/disks/write_hook.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/rbd/hook.h"
 #include "vmm/qemu/rbd/paths.h"
@@ -131,6 +132,7 @@ Result<Traits::Disks> DiskSurvey::take(Sampling sampling, Purpose purpose) {
   bool is_waiting = false;
   {
     BigLock lock(qemu_);
+    block_layer::watch_present_nodes();
     is_waiting = block_layer::awaits_vm();
     PF_TRY(is_waiting ? block_layer::check_readable(can_read_rbd)
                       : block_layer::check_can_let_go());

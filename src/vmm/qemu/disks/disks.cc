@@ -10,8 +10,10 @@
 #include "vmm/qemu/disks/block_layer.h"
 #include "vmm/qemu/disks/copy_receipt.h"
 #include "vmm/qemu/disks/guest_drives.h"
+#include "vmm/qemu/disks/known_sectors.h"
 #include "vmm/qemu/disks/late_samples.h"
 #include "vmm/qemu/disks/mirrors.h"
+#include "vmm/qemu/disks/write_hook.h"
 #include "vmm/qemu/hooks/commands.h"
 #include "vmm/qemu/hooks/safety.h"
 #include "vmm/qemu/inspect/description.h"
@@ -87,7 +89,12 @@ Result<std::vector<block_layer::Drive>> list_drives(const Exports& qemu) {
 
 Result<> Disks::open() {
   PF_TRY(block_layer::check_exports());
-  if (BigLock lock(qemu_); managed_) PF_TRY(block_layer::watch_mirrors());
+  {
+    BigLock lock(qemu_);
+    if (Result<> watching = block_layer::watch_writes(); !watching)
+      say({"disks will not be compared by their last writes, since ", watching.error().message});
+    if (managed_) PF_TRY(block_layer::watch_mirrors());
+  }
   survey_.read_ahead();
   if (!managed_) started_with_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   return {};
@@ -132,6 +139,7 @@ Result<> Disks::prepare_to_leave() {
   if (!unread.empty())  // No destination could load such a state.
     return fail(kRefused, "QEMU is still reading the base {}. Try again soon", unread);
   BigLock lock(qemu_);
+  has_fragile_image_ |= block_layer::has_fragile_image(qemu_).value_or(true);
   for (const std::string& name : block_layer::transient_bitmaps())
     say({"the dirty bitmap ", name, " is not persistent, and does not move with the VM"});
   return {};
@@ -154,6 +162,7 @@ Result<> Disks::note_present() {
     disk.is_copied = leaving_[address].is_copied;
     disk.keeps_bases = leaving_[address].keeps_bases;
   }
+  PF_TRY(note_sectors_at_source(qemu_, has_fragile_image_, at_rest));
   PF_TRY(sample_at_source(qemu_, at_rest));
   leaving_ = std::move(at_rest);
   return {};
@@ -204,6 +213,7 @@ Result<Traits::Disks> Disks::survey_for(const Traits::Disks& sources, std::span<
   Traits::Disks disks = PF_TRY(take(DiskSurvey::Sampling::kReadOnly));
   if (has_copy_to_sample(sources, disks)) disks = PF_TRY(take(DiskSurvey::Sampling::kAll));
   PF_TRY(sample_at_destination(qemu_, sources, disks));
+  PF_TRY(read_sectors_at_destination(qemu_, sources, disks));
   return disks;
 }
 
@@ -221,6 +231,8 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
   // One that has been written since the move began may still have the same data.
   if (!check_can_run(sources, traits)) survey_.await_bases(traits.disks, now() + kPatienceForBases);
   PF_TRY(check_can_run(sources, traits));
+  PF_TRY(inherit_sectors(qemu_, sources.disks));
+  block_layer::set_memory_is_arriving(true);
   changed_cds_.clear();
   for (const auto& [address, disk] : traits.disks) {
     if (sources.disks.contains(address) && needs_change_of_cd(sources.disks[address], disk))
@@ -230,6 +242,11 @@ Result<std::span<const char>> Disks::check_arrival(std::span<const char> state,
     if (!ram_.inventory().contains(thing)) changed_earlier_.insert(thing);
   }
   return state;
+}
+
+void Disks::handle_ending() {
+  survey_.handle_ending();
+  block_layer::set_memory_is_arriving(false);
 }
 
 void Disks::handle_loaded() {

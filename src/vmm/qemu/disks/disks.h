@@ -37,7 +37,7 @@ class Disks {
   // Notes what a source has once it has been saved, or a destination as it begins to wait.
   Result<> note_present();
 
-  void handle_ending() { survey_.handle_ending(); }
+  void handle_ending();
 
   struct Demands {
     std::string bytes;         // For the end of the state.
@@ -70,6 +70,7 @@ class Disks {
   std::set<std::string> changed_earlier_;
   DiskSurvey survey_;
   Traits::Disks leaving_;
+  bool has_fragile_image_ = false;  // At any move so far.
   // By their addresses.
   std::set<std::string> mirror_targets_;
   std::set<std::string> changed_cds_;

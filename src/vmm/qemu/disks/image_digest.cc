@@ -13,6 +13,7 @@
 #include <span>
 #include <vector>
 
+#include "base/disk_traits.h"
 #include "base/layout.h"
 #include "base/units.h"
 #include "vmm/qemu/hooks/exports.h"
@@ -22,7 +23,6 @@ namespace {
 
 using Bytes = std::span<unsigned char>;
 
-constexpr uint64_t kSectorBytes = 512;
 constexpr uint64_t kSamples = 32;
 constexpr uint64_t kSampleBytes = 64 * kKiB;
 
@@ -172,20 +172,15 @@ bool for_each_piece(const Fd& file, auto visit) {
 
 }  // namespace
 
+// They are spread evenly, from the start to the end.
 uint64_t digest_of_samples(const Fd& file, uint64_t bytes) {
   Reader reader(file);
-  return digest_of_samples(
-      [&](uint64_t offset, uint64_t count) { return reader.read(offset, count); }, bytes);
-}
-
-// They are spread evenly, from the start to the end.
-uint64_t digest_of_samples(const ReadPiece& read, uint64_t bytes) {
   uint64_t pieces = divide_up(bytes, kSampleBytes), digest = 0;
   uint64_t count = std::min(pieces, kSamples);
   for (uint64_t index = 0; index < count; ++index) {
     uint64_t offset = (count == pieces ? index : index * (pieces - 1) / (count - 1)) * kSampleBytes;
     const uint64_t wanted = std::min(kSampleBytes, bytes - offset);
-    const std::span piece = read(offset, wanted);
+    const std::span piece = reader.read(offset, wanted);
     if (piece.size() != wanted) return 0;
     digest = XXH64(piece.data(), piece.size(), digest);
   }

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <span>
 
 #include "os/fd.h"
 
@@ -11,9 +10,6 @@
 namespace pageferry::qemu {
 
 uint64_t digest_of_samples(const Fd& file, uint64_t bytes);
-// The same of whatever `read` gives, which is fewer bytes after an error.
-using ReadPiece = std::function<std::span<const unsigned char>(uint64_t offset, uint64_t bytes)>;
-uint64_t digest_of_samples(const ReadPiece& read, uint64_t bytes);
 
 struct ImageKind {
   bool is_qcow2 = false;

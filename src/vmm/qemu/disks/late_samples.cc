@@ -67,35 +67,18 @@ Result<> carry_out(const Exports& qemu, Orders orders) {
   return {};
 }
 
-// A mirror's copy may have another format, so these are samples of what the guest would read.
-Result<> sample_copies(const Exports& qemu, const std::map<std::string, uint64_t>& sizes,
-                       Traits::Disks& disks) {
-  if (sizes.empty()) return {};
-  BigLock lock(qemu);
-  const std::vector<block_layer::Drive> drives = PF_TRY(block_layer::drives(qemu));
-  for (const block_layer::Drive& drive : drives) {
-    if (const auto size = sizes.find(drive.address); size != sizes.end())
-      disks.at(drive.address).images[0].data_digest = digest_of_guests_samples(drive, size->second);
-  }
-  return {};
-}
-
 }  // namespace
 
 // Others may write a shared image between the two hosts' reads.
 Result<> sample_at_source(const Exports& qemu, Traits::Disks& disks) {
   Orders orders;
-  std::map<std::string, uint64_t> copied;
   for (auto& [address, disk] : disks) {
-    // The mirror has just flushed the top image. A base may have hung long ago, unnoticed.
-    if (is_mirrored(disk) && disk.images.size() == 1) copied[address] = disk.bytes;
     for (size_t level = is_mirrored(disk) ? 1 : 0; level < disk.images.size(); ++level) {
       ImageTraits& image = disk.images[level];
       if (image.inode == 0 && image.storage.empty() && !image.is_shared)
         orders[{address, level}] = {.traits = &image};
     }
   }
-  PF_TRY(sample_copies(qemu, copied, disks));
   return carry_out(qemu, std::move(orders));
 }
 
@@ -103,12 +86,9 @@ Result<> sample_at_source(const Exports& qemu, Traits::Disks& disks) {
 Result<> sample_at_destination(const Exports& qemu, const Traits::Disks& sources,
                                Traits::Disks& disks) {
   Orders orders;
-  std::map<std::string, uint64_t> copied;
   for (auto& [address, disk] : disks) {
     auto source = sources.find(address);
     if (source == sources.end()) continue;
-    if (is_mirrored(source->second) && !disk.is_copied && disk.images[0].inode == 0)
-      copied[address] = source->second.bytes;
     const size_t levels = std::min(disk.images.size(), source->second.images.size());
     for (size_t level = is_mirrored(source->second) ? 1 : 0; level < levels; ++level) {
       const ImageTraits& theirs = source->second.images[level];
@@ -120,7 +100,6 @@ Result<> sample_at_destination(const Exports& qemu, const Traits::Disks& sources
             .traits = &own, .bytes = theirs.file_bytes, .drops_cache = true};
     }
   }
-  PF_TRY(sample_copies(qemu, copied, disks));
   return carry_out(qemu, std::move(orders));
 }
 

@@ -5,8 +5,7 @@
 
 // Samples that are read in the pause, of images that nothing else could tell from others. A block
 // device without an identity is read without the big lock, and stays unsampled if it does not
-// answer in time. A disk that a mirror has copied is read through QEMU, in case the state is loaded
-// by another QEMU than the mirror's. These take the big lock.
+// answer in time. These take the big lock.
 namespace pageferry::qemu {
 
 // For a source that has written all that it will.

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "vmm/qemu/disks/write_hook.h"
 #include "vmm/qemu/hooks/commands.h"
 #include "vmm/qemu/hooks/safety.h"
 
@@ -27,7 +28,10 @@ void start_mirror(void* arguments, void* answer, QemuError** error) {
   const char* device = watcher->argument(arguments, "device");
   const char* sync = watcher->argument(arguments, "sync");
   // Afterwards a drive's name stands for the job's filter.
-  const BlockDriverState* node = watcher->find_node(device, device, nullptr);
+  BlockDriverState* node = watcher->find_node(device, device, nullptr);
+  watch_present_nodes();
+  const char* target = watcher->argument(arguments, "target");
+  watch_mirror(node, watcher->find_node(target, target, nullptr));
   watcher->original(arguments, answer, error);
   if (*error != nullptr) return;
   MemoryPatience patience;
