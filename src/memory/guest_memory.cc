@@ -19,10 +19,6 @@
 namespace pageferry {
 namespace {
 
-constexpr uint64_t kTransparentPageBytes = 2 * kMiB;
-// For the speed of transparent huge pages, a VM may grow by this fraction of what it holds.
-constexpr uint64_t kGrowthDivisor = 32;
-
 uint64_t less(uint64_t bytes, uint64_t taken) { return bytes - std::min(bytes, taken); }
 
 std::string how_to_get_huge_pages(const RegionFile& file, uint64_t page_bytes) {

@@ -15,6 +15,10 @@
 
 namespace pageferry {
 
+inline constexpr uint64_t kTransparentPageBytes = 2 * kMiB;
+// For the speed of transparent huge pages, a VM may grow by this fraction of what it holds.
+inline constexpr uint64_t kGrowthDivisor = 32;
+
 // The agent's own mapping of a VM's memory. Touching it never traps and is never tracked, and it is
 // left out of core dumps. It outlives the VMM. All methods are thread-safe.
 //
