@@ -2,9 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "agent/dry_run/agreement.h"
 #include "daemon/log.h"
 #include "daemon/printable.h"
+#include "net/endpoint.h"
+#include "net/tcp_socket.h"
 #include "os/impatience.h"
 #include "os/random.h"
 
@@ -19,9 +23,29 @@ constexpr Duration kPatienceForMessage = 5s;
 constexpr Duration kRestBetweenCalls = 2ms;
 // A QEMU may await two keys, and call again before the thread of its last call has ended.
 constexpr size_t kMostCallsOfOne = 4;
+constexpr Duration kPatienceForAddress = 500ms;
+constexpr size_t kMostAddresses = 6;
 
 KeyMessage message_with(const wire::MoveKey& key) {
   return {kKey, fmt::format("{:02x}", fmt::join(key, ""))};
+}
+
+bool accepts_calls(const Endpoint& endpoint) {
+  const Result<Fd> socket = open_tcp_socket(endpoint.family(), {});
+  if (!socket) return false;
+  std::ignore = ::connect(socket->get(), endpoint.address(), endpoint.size());
+  pollfd connected{socket->get(), POLLOUT};
+  wait_for({&connected, 1}, now() + kPatienceForAddress);
+  return connected.revents == POLLOUT;
+}
+
+// Who listens there is checked as the move or its key is agreed on.
+Result<std::string> first_listening(const std::string& addresses, const Config::Link& link) {
+  for (const auto word : addresses | std::views::split(' ') | std::views::take(kMostAddresses)) {
+    std::string address(word.begin(), word.end());
+    if (accepts_calls(PF_TRY(Endpoint::resolve(address, link.bulk_port)))) return address;
+  }
+  return fail("no agent listens at any of {}", printable(addresses));
 }
 
 }  // namespace
@@ -65,6 +89,10 @@ void MoveKeys::accept_qemus(const UnixListener& listener) {
 
 Result<> MoveKeys::serve(const Fd& socket, const std::string& vm, pid_t process) {
   const KeyMessage request = PF_TRY(await_message(socket));
+  if (request.kind == kChoose) {
+    return send(socket,
+                KeyMessage{kChoose, PF_TRY(first_listening(request.text, host_.config.link))});
+  }
   PF_TRY(validate_vm_name(vm));
   const std::optional<Domains::Qemu> qemu = PF_TRY(domains_.qemu_of(vm, process));
   if (!qemu || qemu->pid != process) return fail("process {} is not the QEMU of {}", process, vm);

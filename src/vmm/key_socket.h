@@ -19,7 +19,10 @@ struct KeyMessage {
     kAwait = 'W',  // From a destination.
     kKey = 'K',    // From the agent. The text is the key, in hexadecimal.
     kReady = 'R',  // From a destination that now takes only callers who have the key.
-    kError = 'E',  // In place of either of the last two. The text says why.
+    // From a source, with the IP addresses of the destination's name between spaces. The agent
+    // answers with one of them.
+    kChoose = 'C',
+    kError = 'E',  // In place of an answer. The text says why.
   };
   static constexpr size_t kMostTextBytes = 1000;
 

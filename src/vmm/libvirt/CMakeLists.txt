@@ -2,9 +2,9 @@ find_package(nlohmann_json REQUIRED)
 
 # What needs neither QEMU nor libpageferry.
 pageferry_library(libvirt
-  SOURCES arrival.cc command_line.cc departure.cc dialogue.cc disk_copy.cc holes.cc job.cc
-          job_token.cc key_folder.cc launch.cc line_socket.cc logbook.cc migration_port.cc
-          move_key.cc preferences.cc sharing.cc stream_key.cc zero_sweeper.cc
+  SOURCES agents_address.cc arrival.cc command_line.cc departure.cc dialogue.cc disk_copy.cc
+          holes.cc job.cc job_token.cc key_folder.cc launch.cc line_socket.cc logbook.cc
+          migration_port.cc move_key.cc preferences.cc sharing.cc stream_key.cc zero_sweeper.cc
   LINKS pf_qemu pf_vmm nlohmann_json::nlohmann_json)
 
 # The proxy is part of the adapter.

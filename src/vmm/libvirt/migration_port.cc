@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <memory>
@@ -59,9 +60,19 @@ std::optional<std::string> peer_address(const Fd& socket) {
   return ::getpeername(socket.get(), address, &size) == 0 ? as_text(address, size) : "";
 }
 
+std::vector<std::string> addresses_of(const std::string& address) {
+  const Result<Addresses> found = look_up(address, AI_ADDRCONFIG);
+  std::vector<std::string> all;
+  for (const addrinfo* one = found ? found->get() : nullptr; one != nullptr; one = one->ai_next) {
+    std::string text = as_text(one->ai_addr, one->ai_addrlen);
+    if (std::ranges::count(all, text) == 0) all.push_back(std::move(text));
+  }
+  return all;
+}
+
 std::string first_address_of(const std::string& address) {
-  Result<Addresses> found = look_up(address, AI_ADDRCONFIG);
-  return found ? as_text((*found)->ai_addr, (*found)->ai_addrlen) : "";
+  const std::vector<std::string> all = addresses_of(address);
+  return all.empty() ? "" : all[0];
 }
 
 Result<MigrationPort> MigrationPort::listen(const std::string& address) {

@@ -14,7 +14,8 @@ namespace pageferry::libvirt {
 
 // The IP address at the other end, if this is such a connection. It is empty if that has broken.
 std::optional<std::string> peer_address(const Fd& socket);
-// The IP address of "host:port" or "[v6]:port" that QEMU would try first. Empty if there is none.
+// The IP addresses of "host:port" or "[v6]:port", in the order in which QEMU would try them.
+std::vector<std::string> addresses_of(const std::string& address);
 std::string first_address_of(const std::string& address);
 
 // The port on which the destination's QEMU would wait for that connection.
