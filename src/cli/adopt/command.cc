@@ -167,12 +167,15 @@ Result<Plan> plan_adopting(const Options& options) {
     plan.notes.push_back(fmt::format(
         "From then on, its move to a host that is not adopted needs libvirt's TLS, or {}.",
         kCleartext));
-    for (const auto& [domain, model] :
-         PF_TRY(find_hazardous_domains({libvirts_run_dir(options), kDefinitions}))) {
-      plan.notes.push_back(fmt::format(
-          "{} would stop moving, except with --tls: QEMU may crash or lose a request if it moves a "
-          "domain while its {} controller is busy. Put that controller's disks on virtio-scsi.",
-          domain, model));
+    std::vector<uid_t> users = PF_TRY(load_config(options.config)).local.vmm_users;
+    users.insert(users.end(), {0, find_user(user).value_or(0)});
+    auto admits = [&](const std::string& name) {
+      const std::optional<uid_t> id = find_user(name);
+      return id && std::ranges::count(users, *id) != 0;
+    };
+    for (const auto& [domain, why] :
+         PF_TRY(find_hazardous_domains({libvirts_run_dir(options), kDefinitions}, admits))) {
+      plan.notes.push_back(fmt::format("{} would stop moving, except with --tls: {}", domain, why));
       plan.needs_choice = !path.empty();
     }
   }

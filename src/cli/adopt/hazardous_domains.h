@@ -1,24 +1,24 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/result.h"
 
-// The domains that libvirt moves today, and that an adopted host refuses to, since QEMU may crash
-// or lose a request if it moves them while they are busy. qemu::check_any_mover_is_safe() asks a
-// running QEMU the same.
+// The domains that libvirt moves today, and that an adopted host refuses to. Either QEMU may crash
+// or lose a request if it moves them while they are busy, as qemu::check_any_mover_is_safe() asks
+// of a running QEMU. Or their QEMU has a user to whom the agent gives no key.
 namespace pageferry::cli {
 
-// Takes a domain's XML, or libvirtd's file of its state. Returns the model of a controller that
-// has a disk and is not known to be safe, or "" if there is none.
-Result<std::string> hazardous_controller_in(std::string_view xml);
+// Takes a user's name or number.
+using AdmitsUser = std::function<bool(const std::string& user)>;
 
-// Reads the .xml files of these folders. Returns that model by the name of each such domain.
+// Reads the .xml files of these folders, which are definitions or libvirtd's files of state.
+// Returns the reason and the remedy by the name of each such domain.
 Result<std::map<std::string, std::string>> find_hazardous_domains(
-    const std::vector<std::filesystem::path>& folders);
+    const std::vector<std::filesystem::path>& folders, const AdmitsUser& admits);
 
 }  // namespace pageferry::cli
