@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "os/descriptor.h"
+#include "vmm/libvirt/agents_address.h"
 #include "vmm/libvirt/dialogue.h"
 #include "vmm/libvirt/discard_hook.h"
 #include "vmm/libvirt/key_folder.h"
@@ -64,7 +65,7 @@ class Proxy final : private Domain {
   Result<> steer(const pageferry_orders& orders) override { return vm_.steer(orders); }
   void await_settings() override { vm_.await_settings(); }
   std::optional<std::string> keep_connection() override;
-  std::string resolve(const std::string& address) override { return first_address_of(address); }
+  std::string resolve(const std::string& address) override { return address_of_agent(address); }
   Result<> ask_for_key(KeyUse use, const std::optional<std::string>& destination) override {
     return key_for(use).ask(use, destination);
   }
