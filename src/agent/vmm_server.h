@@ -8,6 +8,7 @@
 #include "agent/boot_guard/boots.h"
 #include "agent/dispatcher.h"
 #include "agent/migration/farewells.h"
+#include "agent/pick_up_order.h"
 #include "os/unix_listener.h"
 
 namespace pageferry {
@@ -39,6 +40,7 @@ class VmmServer {
   void accept_vmms();
   void serve_vmm(Fd socket);
   Result<> attach(const Vm& vm);
+  void await_turn(const LedgerFile& file);
   Result<> check_room_for_idle(const Vm& vm);
   void serve_keeper(const Vm& vm);
   Result<> adopt_kept(const Vm& vm);
@@ -55,7 +57,8 @@ class VmmServer {
   Farewells& farewells_;
   Boots& boots_;
 
-  std::array<std::mutex, 61> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
+  PickUpOrder pick_up_order_{now(), host_.config.local.reattach_time};
+  std::array<std::mutex, 4093> attach_mutexes_;  // By pid, so that few VMMs wait for one another.
   // By migration, whose VMM may have called just before it died, and whose keeper then calls too.
   std::array<std::mutex, 61> pick_up_mutexes_;
   std::atomic<size_t> silent_vmms_ = 0;  // They have connected, and have yet to send Attach.
