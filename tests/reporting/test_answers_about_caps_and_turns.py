@@ -62,3 +62,15 @@ def test_a_move_in_line_says_when_its_dirty_log_comes_on(rig):
     a.set_max_rate(0)
     move = a.wait(name)
     assert (move.outcome, move.tracking, move.tracking_note) == ("completed", "log", "")
+
+
+def test_a_wait_in_line_outlives_the_agent_and_counts_in_no_rate(rig):
+    a, name = in_line(rig)
+    waited = a.wait(name, lambda move: move.turn_wait_s > 1).turn_wait_s
+    a.kill()
+    a.start()
+    assert a.wait(name, lambda move: move.phase == "precopy").turn_wait_s >= waited
+    a.set_max_rate(0)
+    move = a.wait(name)
+    assert move.outcome == "completed"
+    assert move.transferred_bytes * 8 / (move.rate_gbit * 1e9) <= move.total_s - move.turn_wait_s

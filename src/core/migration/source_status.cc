@@ -25,7 +25,7 @@ Summary Source::summary(Instant now) const {
           .resumption = handover_.resumption(),
           .waiting_for = waiting_for(now),
           .turn_awaited = turn_awaited(now),
-          .turn_wait = std::max(ledger_.turn_wait(), turn_.waited()),
+          .turn_wait = ledger_.turn_wait(),
           .is_auditing = stage() == kCompleted && next_task() == Task::kRelease,
           .standstill = standstill(now),
           .silent_since = lane_status_.down_since(),
