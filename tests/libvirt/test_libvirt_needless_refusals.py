@@ -1,4 +1,4 @@
-"""What libvirt does without pageferry, and fails to do with it."""
+"""What libvirt does without pageferry, and has to do with it too."""
 
 import signal
 import subprocess
@@ -18,8 +18,8 @@ pytestmark = pytest.mark.heavy
 cloud, hosts = support.libvirt.basics.cloud, support.libvirt.basics.hosts
 
 
-@known_issue("video memory counts as device state, of which 64 MiB fit")
-def test_a_domain_that_has_filled_its_video_memory_moves(cloud, hosts):
+@pytest.mark.parametrize("mib, is_too_much", [(8, False), (80, True)])
+def test_a_domain_that_uses_its_video_memory_moves(cloud, hosts, mib, is_too_much):
     alpha, beta = hosts
     slot = "<address type='pci' slot='2'/>"
     domain = halted(cloud, alpha, f"<video><model type='vga' vram='131072'/>{slot}</video>")
@@ -32,27 +32,25 @@ def test_a_domain_that_has_filled_its_video_memory_moves(cloud, hosts):
         human(f"o /w 0xcf8 {0x80001000 + register:#x}"), human(f"o /w 0xcfc {value:#x}")
     with open(f"/proc/{alpha.qemu('db1')}/mem", "r+b") as memory:
         memory.seek(int(human("gpa2hva 0xe0000000").split()[-1], 16))
-        memory.write(b"\1" * (80 * MiB))
+        memory.write(b"\1" * (mib * MiB))
 
     alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
-    move = Move(domain, alpha, beta, "--p2p")
-    has_moved = move.process.wait() == 0
-    assert has_moved or "state exceeds" in alpha.agent.wait("db1").reason
-    with the_known_issue():
-        assert has_moved
+    (move := Move(domain, alpha, beta, "--p2p")).succeed()
+    assert ("of video memory" in (move.why_native() or "")) == is_too_much
 
 
-@known_issue("adopt looks only at a domain's controllers")
 def test_adopt_names_a_domain_whose_user_it_does_not_admit(rig):
     host = OwnHost(rig)
     host.run("mkdir /etc/libvirt/qemu")
     label = "<seclabel type='static' model='dac'><label>+54321:+54321</label></seclabel>"
     xml = f"<domain type='kvm'><name>tenant7</name><devices/>{label}</domain>"
     host.write("/etc/libvirt/qemu/tenant7.xml", xml)
-    plan = host.attempt("pageferry adopt --dry-run")
-    assert plan.returncode in (0, 5), plan.stderr
-    with the_known_issue():
-        assert "tenant7" in plan.stdout or "54321" in plan.stdout
+    host.write("/etc/libvirt/qemu/roots.xml", xml.replace("+54321", "root"))
+    refused = host.attempt("pageferry adopt")
+    assert (refused.returncode, refused.stdout.count("would stop moving")) == (5, 1)
+    assert "tenant7 would stop moving" in refused.stdout and "the user 54321" in refused.stdout
+    host.run("sed -i 's/^#* *vmm_users = .*/vmm_users = [54321]/' /etc/pageferry/agent.toml")
+    assert "would stop moving" not in host.run("pageferry adopt")
 
 
 @known_issue("the agent asks libvirtd about its job, behind a command that waits for the agent")

@@ -3,7 +3,6 @@
 import pytest
 from libvirt import Cloud
 from rig import network
-from support.known import known_issue, the_known_issue
 from support.libvirt import kinds
 from support.libvirt.kinds import Kind, assert_is_whole, moving, start
 
@@ -34,11 +33,9 @@ def test_a_destination_listens_at_each_address_of_a_name(rig):
         here, there = there, here
 
 
-@known_issue("a source seeks the agent only at the first address of a name that QEMU connects to")
 def test_a_source_tries_each_address_of_a_name(rig):
     alpha, beta = with_two_addresses(cloud := Cloud(rig))
     domain = start(cloud, alpha, "db1", Kind("pageferry"))
-    move = moving(domain, alpha, beta, "--listen-address", beta.address, "--parallel")
-    status = move.process.wait()
-    with the_known_issue():
-        assert status == 0
+    (move := moving(domain, alpha, beta, "--listen-address", beta.address, "--parallel")).succeed()
+    assert not move.why_native()
+    assert_is_whole(domain, beta)

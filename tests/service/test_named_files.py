@@ -75,7 +75,6 @@ def test_a_vm_arrives_though_a_refused_vmm_has_written_its_file(a, b, start):
         assert outcome == "completed" and arriving.ask("check")["wrong_words"] == 0
 
 
-@known_issue("the audit takes a refused VMM's writes for ones that tracking has missed")
 def test_a_sound_vm_is_not_called_stale_after_a_refused_vmm_has_written_its_file(a, b, start):
     leaving, arriving = start(a, "a-db", "boot", "tracked"), start(b, "b-db", "incoming", "held")
     move = a.migrate("db", b, 2).id
@@ -86,9 +85,7 @@ def test_a_sound_vm_is_not_called_stale_after_a_refused_vmm_has_written_its_file
     assert start(a, "a-db", "boot", "zero").error
     assert arriving.ask("check")["wrong_words"] == 0
     ended = a.wait(move, lambda now: now.outcome and now.audit)
-    assert ended.outcome == "completed"
-    with the_known_issue():
-        assert ended.audit == "unknown"
+    assert (ended.outcome, ended.audit) == ("completed", "unknown")
 
 
 def test_a_vm_can_come_back_into_the_file_that_it_has_left(a, b, start):

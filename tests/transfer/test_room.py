@@ -12,7 +12,6 @@ from fake_vmm import RESUME, FakeVmm, memfd
 from rig import shortage, wait_until
 from rig.units import MiB
 from support import AWAITS_VMMS, ENDLESS, own_tmpfs
-from support.known import known_issue, the_known_issue
 from support.relay import Relay
 from support.service.shortage import unsanitized
 from support.wire import BLOCK, CHUNK, LANES_PER_CHANNEL, Chunk
@@ -128,7 +127,6 @@ def test_scattered_blocks_take_no_huge_pages(rig, a, b, restarts):
 
 
 @pytest.mark.heavy
-@known_issue("the destination chooses huge pages once, as the move begins")
 def test_blocks_that_are_scattered_during_the_move_take_no_huge_pages(rig, a, b):
     leaving, arriving = vmm_with([(0, 4 * MiB)]), waiting_in(own_tmpfs(rig, "64m,huge=always"))
     arriving.hangs_at = RESUME  # The agent then keeps its mappings.
@@ -143,10 +141,9 @@ def test_blocks_that_are_scattered_during_the_move_take_no_huge_pages(rig, a, b)
     mappings = Path(f"/proc/{b.process.pid}/smaps").read_text()
     flags = re.findall(r"/fake(?: \(deleted\))?\n.*?VmFlags:(.*?)\n", mappings, re.S)
     assert flags
-    with the_known_issue():
-        assert allocated(arriving) <= 2 * allocated(leaving)
-        # A host that has no huge page free passes that by chance. "nh" is MADV_NOHUGEPAGE.
-        assert any("nh" in words.split() for words in flags)
+    assert allocated(arriving) <= 2 * allocated(leaving)
+    # A host that has no huge page free passes that by chance. "nh" is MADV_NOHUGEPAGE.
+    assert any("nh" in words.split() for words in flags)
 
 
 def test_a_frame_waits_for_room_on_its_lane(rig, a, b):

@@ -70,11 +70,6 @@ std::vector<std::string> addresses_of(const std::string& address) {
   return all;
 }
 
-std::string first_address_of(const std::string& address) {
-  const std::vector<std::string> all = addresses_of(address);
-  return all.empty() ? "" : all[0];
-}
-
 Result<MigrationPort> MigrationPort::listen(const std::string& address) {
   const Addresses found = PF_TRY(look_up(address, AI_PASSIVE));
   MigrationPort port;

@@ -16,7 +16,6 @@ namespace pageferry::libvirt {
 std::optional<std::string> peer_address(const Fd& socket);
 // The IP addresses of "host:port" or "[v6]:port", in the order in which QEMU would try them.
 std::vector<std::string> addresses_of(const std::string& address);
-std::string first_address_of(const std::string& address);
 
 // The port on which the destination's QEMU would wait for that connection.
 class MigrationPort {

@@ -1,5 +1,6 @@
 #include "vmm/qemu/disks/known_sectors.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "vmm/qemu/disks/block_layer.h"
@@ -14,6 +15,7 @@ using block_layer::View;
 
 // Calls `visit` with the big lock, for each drive that has a top image and is among `disks`.
 Result<> for_each_drive(const Exports& qemu, auto& disks, auto visit) {
+  if (disks.empty()) return {};
   BigLock lock(qemu);
   for (const Drive& drive : PF_TRY(block_layer::drives(qemu, block_layer::Files::kLeftOut))) {
     const auto disk = disks.find(drive.address);
@@ -53,12 +55,16 @@ Result<> note_sectors_at_source(const Exports& qemu, bool has_fragile_image, Tra
 
 Result<> read_sectors_at_destination(const Exports& qemu, const Traits::Disks& sources,
                                      Traits::Disks& disks) {
-  return for_each_drive(qemu, sources, [&](const Drive& drive, const DiskTraits& source) {
-    const auto own = disks.find(drive.address);
-    if (own == disks.end() || !needs_sectors(source, own->second)) return;
-    if (source.is_copied) own->second.sectors = read_sectors(drive, View::kGuests, source.sectors);
-    if (has_same_layout(source, drive))
-      own->second.sectors = read_sectors(drive, View::kStorages, source.sectors);
+  auto is_wanted = [&](const Traits::Disks::value_type& source) {
+    const auto own = disks.find(source.first);
+    return own != disks.end() && needs_sectors(source.second, own->second);
+  };
+  Traits::Disks wanted;
+  std::ranges::copy_if(sources, std::inserter(wanted, wanted.end()), is_wanted);
+  return for_each_drive(qemu, wanted, [&](const Drive& drive, const DiskTraits& source) {
+    SectorDigests& own = disks.at(drive.address).sectors;
+    if (source.is_copied) own = read_sectors(drive, View::kGuests, source.sectors);
+    if (has_same_layout(source, drive)) own = read_sectors(drive, View::kStorages, source.sectors);
   });
 }
 
