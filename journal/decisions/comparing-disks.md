@@ -17,7 +17,8 @@
 3. If the source's file was replaced, nothing else will do, but a copy that has kept its length, time and samples. A read-only file whose successor has [all the same data](../bugs/qemu/identical-base-is-refused.md) does not count as replaced.
 4. Otherwise a copy of a read-only image needs all the same data. One of a writable image needs the same length and samples, and must not be older than the last write, which can be known only in the pause. If the source has no samples from after that write, a file on the destination's own file system must have the very same time.
 5. A block device or a network disk must be [the same volume](../bugs/qemu/moved-onto-another-volume.md), if both ends can name it. A block device that the source cannot name must have the same samples in the pause. [A vhost-user disk](../bugs/qemu/vhost-user-disk-was-not-compared.md) must be no smaller.
-6. Under libvirt a CD may differ, and [the guest is told of the change](../bugs/qemu/config-drive-made-anew.md).
+6. A writable top image that has neither the same inode nor the same id must hold [the source's last writes](last-writes-identify-a-disk.md).
+7. Under libvirt a CD may differ, and [the guest is told of the change](../bugs/qemu/config-drive-made-anew.md).
 
 An image that libvirt copies along is held only to its size, but [only where the copy went](../bugs/qemu/retry-resumed-on-an-old-copy.md). The bases below it are held to rule 3, and [to all rules](../bugs/qemu/incremental-copy-landed-on-another-base.md) if they are not copied too. Flash is left out, since its contents travel with the devices' state.
 
@@ -26,10 +27,10 @@ The description is made on a thread of its own. A `cont` that waits at the gate 
 A read-only disk whose device lets others write it is no base. It goes by its inode, or else by its length and samples, and a copy on a local file system must also have its time: [a reader of such a volume could not move](../bugs/qemu/reader-of-a-shared-volume-stayed.md).
 
 **What it cannot see.**
-- Two files that have one length and differ only between the samples, if the destination's is writable and no older than the last write, or if they have one time and are shareable or on a network file system.
+- Two files that have one length and differ only between the samples, if the destination's is writable, no older than the last write and holds that, or if they have one time and are shareable or on a network file system.
 - Another base below a disk that libvirt copies along, if it is named as Nova names those of swap and ephemeral disks, or if the source has the adapter of fa98b1fa.
-- In a retry after libvirt has copied a disk, a volume that differs only between the samples.
-- Another volume that is large enough and has no identity: QEMU's own iSCSI and Gluster clients, an NBD export without a name or with the same one, or a vhost-user disk. A LUN of tgt, DRBD or a loop device passes only if it differs between the samples alone, or is shareable.
+- In a retry after libvirt has copied a disk, an old volume that lacks only writes which the source's QEMU has not seen.
+- Another volume that is large enough and has no identity: a vhost-user disk, or, if it is shareable or no write to it has been seen, one on QEMU's own iSCSI, Gluster or NBD client. A LUN of tgt, DRBD or a loop device passes only if it is shareable, or has the same samples and last writes.
 - Writable files that happen to have one inode number, if one is on a network file system.
 
 The last two also hold for any volume and any two file systems while an end has the adapter of b1b81e6d.

@@ -11,6 +11,7 @@ from libvirt.host import QEMU_UID
 from rig import procfs, wait_until
 from rig.process import Process
 from rig.units import MiB
+from support.known import known_issue, the_known_issue
 from support.libvirt.basics import CRAWL, FLAT_OUT, held_at_the_offer, moved
 from support.libvirt.halted import halted
 from support.libvirt.second_attempt import (
@@ -216,12 +217,29 @@ def test_a_disk_is_copied_although_its_own_storage_hangs_once_the_mirror_is_read
     assert_same_data(own, copy)
 
 
-def test_a_retry_refuses_a_volume_that_lacks_the_guests_last_write(rig):
-    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+def full_disks(rig, cloud):
+    """Returns an image, an empty volume, and a volume that holds the same as the image."""
     own = create(cloud.storage / "own")
     copy, old = two_volumes(rig, cloud)
     run("qemu-io", "-fqcow2", "-c", "write -P 1 0 8M", own)
     run("qemu-io", "-fraw", "-c", "write -P 1 0 8M", f"nbd+unix:///db1?socket={old}")
+    return own, copy, old
+
+
+def test_a_retry_refuses_a_volume_that_lacks_the_guests_last_write(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    own, copy, old = full_disks(rig, cloud)
     kept_after_a_copy(cloud, alpha, beta, own, copy, "raw", "qcow2", writes=["-P 2 100k 4k"])
     assert not retries_on(cloud, alpha, beta, copy, old, NOT_THE_COPY)
     assert retries_on(cloud, alpha, beta, copy, copy, NOT_THE_COPY)
+
+
+@known_issue("a retry takes an old volume if the source's QEMU has seen none of the later writes")
+def test_a_retry_refuses_a_volume_that_lacks_a_write_from_before_the_boot(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    own, copy, old = full_disks(rig, cloud)
+    run("qemu-io", "-fqcow2", "-c", "write -P 2 100k 4k", own)
+    kept_after_a_copy(cloud, alpha, beta, own, copy, "raw", "qcow2")
+    is_taken = retries_on(cloud, alpha, beta, copy, old, NOT_THE_COPY)
+    with the_known_issue():
+        assert not is_taken

@@ -8,9 +8,11 @@ import time
 import pytest
 import support.libvirt.libvirt_11
 from libvirt import Cloud, Move
+from libvirt.host import QEMU_UID
 from rig import procfs, wait_until
 from rig.process import Process
 from rig.units import SMALL_PAGE, MiB
+from support.known import known_issue, the_known_issue
 from support.libvirt.basics import A_MINUTE_MS, FLAT_OUT, held_at_the_offer, moved
 from support.libvirt.fake_backend import SOCKET, FakeBackend
 from support.libvirt.halted import SHARED, halted
@@ -144,6 +146,24 @@ def test_a_domain_moves_onto_a_disk_that_has_grown_and_onto_no_smaller_one(rig, 
     moved(domain, alpha, beta).by_pageferry()
     here.size = size + MiB
     moved(domain, beta, alpha).by_pageferry()
+
+
+@known_issue("a vhost-user disk is compared by its size alone")
+def test_a_domain_stays_off_a_disk_with_other_data(rig):
+    alpha, beta = hosts = (cloud := Cloud(rig)).hosts("alpha", "beta")
+    for host in hosts:
+        (image := cloud.storage / host.name).write_bytes(host.name.encode().ljust(MiB))
+        image.chmod(0o666)
+        export = f"vhost-user-blk,id=e,node-name=d,writable=on,addr.type=unix,addr.path={SOCKET}"
+        command = [*host.wrapper, *host.among_processes, "-S", QEMU_UID, "-G", QEMU_UID]
+        command += ["qemu-storage-daemon", "--blockdev", f"file,node-name=d,filename={image}"]
+        rig.adopt(Process([*command, "--export", export], rig.directory / "storage.log"))
+        wait_until((host.folder / "lib/qemu/backend.sock").exists, "the disk's server")
+    domain = halted(cloud, alpha, DISK)
+    alpha.virsh("migrate-setmaxdowntime", "db1", A_MINUTE_MS)
+    status = Move(domain, alpha, beta).process.wait()
+    with the_known_issue():
+        assert status != 0
 
 
 def test_a_slow_disk_fails_the_move_in_time_and_fires_no_watchdog(rig, backends):

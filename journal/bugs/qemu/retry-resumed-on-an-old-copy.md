@@ -1,6 +1,6 @@
 # A retry resumed a domain on an old copy of its disk
 
-**Partly fixed.** A volume at the destination of a retry still passes if it differs only between the samples. Cost: the source samples each copied disk that has no base in the pause, with 32 reads through QEMU, which cannot be given up if its storage hangs just then. A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id of the same kind, and on any volume but the source's own if the disk has a base or the source had the adapter of fa98b1fa.
+**Partly fixed.** An old volume at the destination of a retry still passes if the source's QEMU has seen none of the writes that it lacks, as when the guest has written nothing since it booted. Cost: see [the decision](../../decisions/last-writes-identify-a-disk.md). A retry needs a copy by hand if the first destination died before it had loaded the state, had the adapter of fa98b1fa, or has no extended attributes. It refuses a copy on a volume with another id of the same kind, and on any volume but the source's own if the source had the adapter of fa98b1fa.
 
 **How it showed.** In an independent test both QEMUs of a move with `--copy-storage-all` died. `retry --to` a third host completed, on the image that the domain had left there earlier. An image that was made anew at the first destination passed too.
 
@@ -21,12 +21,14 @@ The usual rule for a copy would then refuse the sound retry, at the first destin
 | at the destination | what it needs |
 | --- | --- |
 | A file | To be the source's, or to have its length and very time, as after `cp -p`. Samples do not count |
-| A block device or a network volume | No other id than the source's, and equal samples of what the guest would read. So a raw volume that got the copy of a qcow2 passes. If the source has no samples, the same id |
+| A block device or a network volume | No other id than the source's, and the same data in up to 40 sectors that the mirror wrote, among them the guest's last writes. So a raw volume that got the copy of a qcow2 passes. If the source knows no sector, the same id |
 
 An id alone is not enough, since each host's NBD server may use one name for its own volume. Refusing all volumes would be safe, but would leave no retry to a domain that has only volumes. A volume has no place for a receipt, and QEMU has no folder of its own on the host.
 
-**The samples froze a guest whose base hung.** An independent test stopped the server of a base that the guest never touched, and moved the overlay with `--copy-storage-inc`. The samples went through to the base, in the pause and under QEMU's big lock. fa98b1fa moves that domain. The source now samples no disk that has a base. Samples with a time limit would need a read that can be given up, and QEMU's own network clients have none.
+**The samples froze a guest whose storage hung.** At first the source read 32 samples through QEMU, in the pause and under the big lock. An independent test stopped the server of a base that the guest never touched, and moved the overlay with `--copy-storage-inc`. fa98b1fa moves that domain. The source then sampled no disk that has a base, but a top image whose reads hung still froze the guest, and an old copy passed if it differed between the samples. The source now reads nothing. It [notes what the mirror writes](../../decisions/last-writes-identify-a-disk.md).
+
+**What is left** would need the whole volume to be read in the retry.
 
 **A refusal did not end the attempt.** The destination kept the memory and waited for another QEMU, which libvirt cannot start under the same name. The source waited until somebody destroyed that domain. A QEMU that waits for a retry now exits if it cannot load the state, and the source asks for `retry` or `abandon` again.
 
-**Tests.** The retries in `tests/libvirt/test_libvirt_mirrors.py`, and `test_a_disk_is_copied_while_the_storage_of_its_base_hangs` there.
+**Tests.** The retries in `tests/libvirt/test_libvirt_mirrors.py`, and the two tests of hanging storage there. `test_a_retry_refuses_a_volume_that_lacks_a_write_from_before_the_boot` is expected to fail.

@@ -22,4 +22,6 @@ So each reading now begins with `fdatasync`, for the file systems without `O_DIR
 
 **A cure that stopped plain use.** At first every failure to get the lease counted as a writer. But only a file's owner may ask for one. In an independent test an ISO of 4.5 GB on tmpfs, which root owned and nobody wrote, failed each move at its pause. A smaller one lengthened each pause by its reading. Now only `EAGAIN` counts. For another user's file nothing is left but the event of the writer's close. A reading before the pause would miss the stores after it, and QEMU may not read other users' `/proc/PID/maps`.
 
+**Why that rest stays.** Such a store leaves the kernel no trace but the data: no fault, no time and no event. So only a reading of the whole base after the store finds it, and in the pause that failed sound moves. It would not close the gap either. The writer keeps its mapping, and the same store a moment after the handover harms the guest alike, as it does a guest that never moves. The agent could ask for the lease with `CAP_LEASE`, but could then also hold up any `open()` on the host.
+
 **Tests.** `tests/qemu/test_changed_bases.py`.

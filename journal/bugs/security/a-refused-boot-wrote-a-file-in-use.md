@@ -10,7 +10,7 @@ The agent went on sending the file. Up to 15 of 16 MiB arrived wrong, and the so
 **Fix.** `PausedMemory` reads a probe of each chunk after the pause, and keeps the probes in the ledger's file for the next agent. Once the VMM has exited, each batch is sent only if the probes of its chunks and their neighbours are unchanged, and a chunk that had data does not pass for a hole. Otherwise the move ends as lost.
 A probe is a sample, so a write of less than a chunk can pass. The audit therefore says `unknown` whenever a VMM has exited early and left a named file. The header and docs/vmm.md now say to attach before writing.
 
-**Ways to save the VM.** These were weighed, and none was built.
+**Ways to save the VM.** These were weighed. Only the second was built.
 
 | option | why not |
 | --- | --- |
@@ -21,9 +21,14 @@ A probe is a sample, so a write of less than a chunk can pass. The audit therefo
 | Copy the rest as the VMM dies | It needs the memory twice, and takes far longer than a restart |
 | Go by the file's time of change | A harmless `ftruncate()` to the same size changes it, which would lose a sound VM, and a store through a mapping need not |
 
+**The attempt.** [The patch](a-refused-boot-wrote-a-file-in-use.patch) has the library exchange the file at the pause for an empty one of the same size and mode, and rename it back at the resume or the end. An attach is refused while the file that was set aside is locked. It saves the VM: the test of this bug passes, and the three that expect a lost VM see it arrive.
+It was not kept, since it changes every move of a named file, for the sake of a VMM that breaks the rule to attach first.
+- After a crash, a supervisor that removed its file left all 16 MiB of the trial's VM behind, under the other name. Nothing frees that if the VM never returns to that host.
+- From reading the code: a VMM that is started for the way back just as the move ends opens the empty file, and the full one is then renamed over it, so the host needs the memory twice.
+- Also from reading: the empty file lacks the old one's ACL and label, and a seccomp filter without `renameat2` would end a sound VM in its pause.
+
 **Test.** [test_named_files.py](../../../tests/service/test_named_files.py), with the file emptied and zeroed, and with the agent restarted meanwhile. The test that asks for the VM to arrive is marked as a known issue.
 
 **A bug in the fix,** which its tester found: a sound VM was lost as "written over". A balloon had freed a huge page that the host could not give back, so the agent's mapping broke amid the probes, and the rest were kept as zeros. Once the source's VMM had died, the file's true bytes passed for a change. That was harmless while probes were only hints. They are now read again from the file if the mapping has broken. `AMappingThatBreaksDuringTheProbesChangesNone` shows it.
 
-**Still open,** as that tester also showed: if the refused VMM writes only memory that has been delivered, the VM arrives with every byte right, and the source says `audit stale` and exits with 18. So does fa98b1fa. It takes `PAGEFERRY_TRACKED_WRITES` or a dirty log. `Outgoing::audit` marks the audit of such a file as incomplete, but `verdict()` puts stale blocks first.
-No cure has been tried. The audit could say `unknown` if the VMM has exited, before or during it, and a probe has changed. `test_a_sound_vm_is_not_called_stale_after_a_refused_vmm_has_written_its_file` is marked as a known issue.
+**A false `audit stale`,** which that tester also showed: if the refused VMM wrote only memory that had been delivered, the VM arrived with every byte right, and the source exited with 18. So does fa98b1fa. A difference in a file that another program could write proves nothing, so the audit now says `unknown` there, and asks whether the VMM has exited only after it has read the memory. The cost is that a write which tracking has really missed is `unknown` too in that case. `test_a_sound_vm_is_not_called_stale_after_a_refused_vmm_has_written_its_file` shows it.

@@ -23,4 +23,10 @@ If the source has no hole at all, the reserved region passes for a preallocated 
 - The runs are not in the ledger, so an agent that restarts as it prepares the move reserves nothing.
 - Three tests fill a tmpfs under a move to see it wait, and would need another way.
 
+**A second look,** at a reserve beside the VM's memory: a ballast of the promised size, given back as data arrives. It needs no map of the source and punches no zeros, but it was not built.
+- A first pass allocates all data before the pause, and a shortage then only fails the move. So a reserve matters only if postcopy begins before that pass has ended.
+- Where the host's RAM runs out, a reserve changes no outcome. The peak of demand is the same, and the OOM killer chooses by size and not by who has asked.
+- Where a tmpfs has a size, the VM waits for room and loses nothing. A ballast would have to lie in that tmpfs, where the agent may create no file, and a memfd's seals forbid one beyond its end.
+- Each page would be allocated twice, and the charge would stay with the agent. Only the VMM's own thread can charge the VMM's cgroup without mapping the page, and asking it for each frame would add a round trip to each fault.
+
 **Test.** `test_the_room_that_a_move_was_promised_is_kept_for_it` is expected to fail.
