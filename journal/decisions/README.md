@@ -63,6 +63,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [direct-path](direct-path.md): why faults keep one path through the source's core, with shorter turns and an even spread over the lanes.
 - [the-destination-in-a-storm](the-destination-in-a-storm.md): one thread for traps and requests, four turns at the lock for a frame, and who repeats a request.
 - [the-last-storms](the-last-storms.md): bulk rests in a burst of small pages, cheaper scattered blocks, and why crowd still misses.
+- [late-release](late-release.md): why the slowest fault of a crowd had doubled, and when stripes stop trapping.
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere. *Partly replaced.*

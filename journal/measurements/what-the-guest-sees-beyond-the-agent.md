@@ -23,7 +23,7 @@ Then the last pages arrive. 300 threads have each fallen 0.85 s behind with thei
 behind them, and waits for up to 103 ms. With the end put off, that accounts for all of the gap: 36.1 and 36.5 ms are left, where the agent has 34.4 and 36.3.
 
 As built, up to 50 ms more are spent asleep. We infer that this is the lock of the VMM's address space: ending the trapping takes it for writing, behind a reader that has no core, and
-a woken thread needs it to fault again. Putting the end off only turns that sleep into a wait for a core. The guest gains nothing, so it stays.
+a woken thread needs it to fault again. Putting the end off only turns that sleep into a wait for a core. The guest seemed to gain nothing, but [on quiet cores it does](../decisions/late-release.md).
 
 **These faults decide crowd's p99 in the lab**, since they are 1.1 to 1.6% of all. In a fifth run, `explain` gave a p99 of 35.7 ms and a floor of 32.7.
 A host that gives each vCPU a core should not have them, which we have not measured. No mover can help it, short of raising the priority of the VMM's threads.
