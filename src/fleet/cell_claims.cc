@@ -213,7 +213,8 @@ const Host* Cell::find_destination(const v1::Claim& claim) const {
 void Cell::follow_qemus_move(v1::Claim& claim) {
   const Host* from = find_host(claim.from());
   const Host* to = find_destination(claim);
-  if (note_receiving_qemu(claim, from, to)) touch();
+  if (note_receiving_qemu(claim, from, to) || note_receiving_qemu_by_its_age(claim, from, to))
+    touch();
   // Precopy may be over before the next regular report.
   if (claim.to_qemu() == 0 && is_being_sent_by_qemu(claim, from) && to != nullptr && to->present &&
       to->heard < from->heard)

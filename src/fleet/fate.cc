@@ -9,6 +9,9 @@
 namespace pageferry::fleet {
 namespace {
 
+// libvirt starts the destination's QEMU, and then has the source's begin.
+constexpr Duration kLongestPreparation = 1min;
+
 bool differ(uint32_t one, uint32_t other) { return one != 0 && other != 0 && one != other; }
 
 // The QEMU of a domain need not be attached, and then has only its process id.
@@ -123,6 +126,24 @@ bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to) {
     return false;
   claim.set_to_qemu(waiting);
   claim.set_to_boot(digest_of_boot(to->facts));
+  return true;
+}
+
+// A host has one domain of a name, and had the move's receiver when the move began. So a QEMU there
+// that is older than the move is that receiver. A much older one may be a namesake, beside which
+// the domain was to get another name.
+bool note_receiving_qemu_by_its_age(v1::Claim& claim, const Host* from, const Host* to) {
+  const uint32_t qemu = incoming_qemu(claim, to, true);
+  if (from == nullptr || qemu == 0 || claim.is_in_to_qemu() || !claim.has_move()) return false;
+  const auto move = std::ranges::find(from->qemu_moves, claim.move(), &QemuMove::digest);
+  const auto since = to->facts.incoming_since_unix_ms().find(qemu);
+  if (move == from->qemu_moves.end() || since == to->facts.incoming_since_unix_ms().end())
+    return false;
+  const int64_t began = to->unix_ms_at(move->began);
+  if (since->second > began || since->second < began - kLongestPreparation / 1ms) return false;
+  claim.set_to_qemu(qemu);
+  claim.set_to_boot(digest_of_boot(to->facts));
+  claim.set_is_in_to_qemu(true);
   return true;
 }
 

@@ -14,6 +14,8 @@ void note_source_vmm(v1::Claim& claim, const Vm& vm);
 bool note_identities(v1::Claim& claim, const Host* from, const Host* to);
 // The same for the QEMU that receives a domain by QEMU's own migration, which has no id there.
 bool note_receiving_qemu(v1::Claim& claim, const Host* from, const Host* to);
+// The same for one that no planner has seen waiting, by when it was started.
+bool note_receiving_qemu_by_its_age(v1::Claim& claim, const Host* from, const Host* to);
 bool is_being_sent_by_qemu(const v1::Claim& claim, const Host* from);
 // That QEMU is still there, and has yet to be seen with all of the domain.
 bool is_awaited_by_qemu(const v1::Claim& claim, const Host* to);

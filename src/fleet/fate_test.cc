@@ -503,6 +503,25 @@ TEST_F(UnheardEnd, IsALossThoughAnotherQemuTakesANamesakeFromAStream) {
   }
 }
 
+TEST_F(UnheardEnd, IsNoLossIfAQemuThatIsJustOlderThanTheMoveHasTheDomain) {
+  for (const Duration lead : {2s, -2s, 120s}) {
+    for (const bool is_heard_later : {false, true}) {
+      begin_by_qemu();
+      hosts_["b"].clock_ahead = 1h;
+      const Instant began = now_;
+      migration("a", "db").set_started_unix_ms(began.time_since_epoch() / 1ms);
+      pass(3s);
+      migration("a", "db").set_phase(v1::PHASE_HANDOVER);
+      if (is_heard_later) end_move("a", "db", v1::OUTCOME_UNKNOWN);
+      start_incoming_qemu() = true;
+      auto& since = *hosts_["b"].report.mutable_facts()->mutable_incoming_since_unix_ms();
+      since[hosts_["b"].report.vms(0).pid()] = (began + 1h - lead).time_since_epoch() / 1ms;
+      if (!is_heard_later) end_move("a", "db", v1::OUTCOME_UNKNOWN);
+      EXPECT_EQ(losses(), lead == 2s ? 0 : 1) << lead / 1s << " s, " << is_heard_later;
+    }
+  }
+}
+
 // The source says that QEMU's own migration has completed, and the destination has yet to.
 class CompletedByQemu : public UnheardEnd {
  protected:

@@ -4,7 +4,6 @@ import pytest
 from libvirt import Cloud, Move
 from rig import wait_until
 from support.fleets import ROLLOUT, await_grant, give_back, start_fleet
-from support.known import known_issue, the_known_issue
 from support.libvirt.attempts import listed
 from support.libvirt.basics import A_MINUTE_MS, CRAWL, FLAT_OUT, booted
 from support.libvirt_fleets import join_a_fleet
@@ -33,7 +32,6 @@ def test_a_host_is_called_patched_only_if_its_kernel_has_changed(rig):
     assert [plane.hosts()[name]["new_kernel"] for name in "abc"] == [False, True, False]
 
 
-@known_issue("nothing ties the destination's QEMU to a move that no planner saw it receive")
 def test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost(rig):
     operate, alpha, beta = join_a_fleet(rig, cloud := Cloud(rig), **{"libvirt.migrate_command": []})
     domain = booted(cloud, memory="private", vcpus=1)
@@ -46,7 +44,6 @@ def test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost(rig)
     alpha.virsh(f"migrate-setmaxdowntime db1 {A_MINUTE_MS}; migrate-setspeed db1 {FLAT_OUT}")
     move.succeed()
     beta.agent.start(), alpha.agent.start()
+    wait_until(lambda: "silent" not in operate("hosts").stdout, "both hosts", every=0.1)
     drain = operate("drain", "alpha")
-    assert drain.returncode == 0 or "may have been lost" in drain.stdout
-    with the_known_issue():
-        assert drain.returncode == 0
+    assert drain.returncode == 0, drain.stdout

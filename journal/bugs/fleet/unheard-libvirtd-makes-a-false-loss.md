@@ -20,6 +20,8 @@ Two more cases were mended later. A domain that arrives paused counts too, under
 
 **What was weighed.** A host could report all its addresses, but a hostile one could then vouch for any move. To put off judging the source's `unknown` is unsafe: a rollout that starts meanwhile lists that ending as counted. So the ending is passed over, and the stored claim decides.
 
-**What stays.** The answer is still "may have been lost" if no planner saw that precopy, if the domain arrives paused and its libvirtd restarts, or if the address is neither in the destination's certificate nor the one that it calls from. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
+A move that no planner saw in precopy had nothing to tie it to a QEMU. Each host now also reports when those QEMUs were started. libvirt starts the receiver before the source begins, and a host has one domain of a name. So one that was started in the minute before the move began is its receiver, and a namesake that comes later is not. Both times are converted by the hosts' reports, so their clocks need not agree.
 
-**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` is expected to fail.
+**What stays.** The answer is still "may have been lost" if the domain arrives paused and its libvirtd restarts, if the address is neither in the destination's certificate nor the one that it calls from, or if no planner saw the precopy and disks were copied for over a minute before it. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
+
+**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` was expected to fail, and now passes.

@@ -134,10 +134,14 @@ uint64_t unallocated_bytes(const fs::path& status, const v1::Vm& vm) {
   return bytes;
 }
 
-bool was_written_since(const fs::path& file, int64_t unix_ms) {
+std::optional<int64_t> written_unix_ms(const fs::path& file) {
   struct stat facts{};
-  return ::stat(file.c_str(), &facts) == 0 &&
-         facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000 > unix_ms;
+  if (::stat(file.c_str(), &facts) != 0) return std::nullopt;
+  return facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000;
+}
+
+bool was_written_since(const fs::path& file, int64_t unix_ms) {
+  return written_unix_ms(file) > unix_ms;
 }
 
 Uuid parse_uuid(std::string text) {
@@ -435,6 +439,10 @@ bool Domains::has_exited(const v1::Vm& domain) const {
 
 bool Domains::has_started_since(const v1::Vm& domain, int64_t unix_ms) const {
   return was_written_since(file_of(domain).replace_extension(".pid"), unix_ms);
+}
+
+std::optional<int64_t> Domains::started_unix_ms(const v1::Vm& domain) const {
+  return written_unix_ms(file_of(domain).replace_extension(".pid"));
 }
 
 bool Domains::has_libvirtd_started_since(int64_t unix_ms) const {

@@ -100,6 +100,7 @@ class Domains {
   // Whether its QEMU is known to have started after that time, and the same for libvirtd.
   bool has_started_since(const v1::Vm& domain, int64_t unix_ms) const;
   bool has_libvirtd_started_since(int64_t unix_ms) const;
+  std::optional<int64_t> started_unix_ms(const v1::Vm& domain) const;  // Its QEMU's.
 
   // As ask_for_events().
   Result<Fd> events() const;

@@ -108,8 +108,11 @@ Result<std::unique_ptr<FleetMember>> FleetMember::start(const Config& config, Co
         if (complete) complete = has_all_domains;
         if (!complete) present.set_unaccounted(printable(complete.error().message));
         for (const v1::Vm& vm : vms) {
-          if (std::optional<bool> has_arrived = domains->has_arrived(vm))
-            (*present.mutable_incoming_qemus())[vm.pid()] = *has_arrived;
+          const std::optional<bool> has_arrived = domains->has_arrived(vm);
+          if (!has_arrived) continue;
+          (*present.mutable_incoming_qemus())[vm.pid()] = *has_arrived;
+          if (std::optional<int64_t> started = domains->started_unix_ms(vm))
+            (*present.mutable_incoming_since_unix_ms())[vm.pid()] = *started;
         }
         for (uint32_t qemu : mover->refused_among(vms, *domains))
           present.add_refused_as_novas(qemu);
