@@ -7,7 +7,6 @@ import pytest
 from libvirt import Cloud, LoadedDomain, Move
 from rig import wait_until
 from rig.units import MiB
-from support.known import known_issue, the_known_issue
 from support.libvirt.kinds import Kind, moving, start
 from support.libvirt_fleets import join_a_fleet
 
@@ -126,10 +125,7 @@ def test_qemus_postcopy_to_a_host_without_an_agent_completes(rig):
     assert beta.state("db1").startswith("running")
 
 
-@known_issue("a source that knows of no agent at the destination takes libvirt's word")
 def test_a_domain_that_a_host_without_an_agent_has_lost_is_not_called_completed(rig):
     alpha, beta, move = in_precopy(rig, has_agent=False)
     lose_the_domain(alpha, beta, move)
-    outcome = alpha.agent.wait(move.id).outcome
-    with the_known_issue():
-        assert outcome != "completed"
+    assert alpha.agent.wait(move.id).outcome == "unknown"

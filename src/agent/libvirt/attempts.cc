@@ -59,9 +59,7 @@ v1::Migration describe(const vmm::Attempt& attempt) {
 }
 
 void reopen_to_ask_destination(v1::Migration& attempt) {
-  if (attempt.outcome() != v1::OUTCOME_COMPLETED || !attempt.used_qemus_postcopy() ||
-      attempt.peer() == kUnknownPeer)
-    return;
+  if (attempt.outcome() != v1::OUTCOME_COMPLETED || !attempt.used_qemus_postcopy()) return;
   attempt.set_phase(v1::PHASE_POSTCOPY);
   attempt.clear_outcome();
   attempt.set_waiting_for("the destination's libvirtd to finish the move");
@@ -178,9 +176,11 @@ void Attempts::note_answer(const v1::Migration& attempt, const std::string& obje
   bell_.ring();
 }
 
+bool Attempts::has_address(const v1::Migration& attempt) { return attempt.peer() != kUnknownPeer; }
+
 bool Attempts::may_lack_agent(const v1::Migration& attempt) {
   return attempt.phase() != v1::PHASE_ENDED && attempt.mover() == v1::MOVER_QEMU &&
-         attempt.peer() != kUnknownPeer && !attempt.destination_has_agent();
+         has_address(attempt) && !attempt.destination_has_agent();
 }
 
 void Attempts::note_agent_at_destination(const v1::Migration& attempt) {

@@ -35,10 +35,11 @@ class Attempts {
   void note(const v1::Migration& attempt);
   // libvirtd says that the domain's destination has it. QEMU cannot tell that from `virsh destroy`.
   void note_arrival(const std::string& vm);
-  // QEMU's postcopy to a known address stays open after its end, until note_answer(). With an
+  // QEMU's postcopy stays open after its end, until note_answer(). With an
   // objection its outcome is unknown.
   static bool awaits_destination(const v1::Migration& attempt);
   void note_answer(const v1::Migration& attempt, const std::string& objection);
+  static bool has_address(const v1::Migration& attempt);
   // Whether QEMU is moving a domain to a known address, at which no agent is known yet.
   static bool may_lack_agent(const v1::Migration& attempt);
   void note_agent_at_destination(const v1::Migration& attempt);

@@ -42,7 +42,8 @@ constexpr uint32_t kStoppedEvent = 5;
 constexpr uint32_t kAsMigrated = 3;
 constexpr uint32_t kNoDomainError = 42;
 constexpr uint32_t kUnsupportedError = 84;
-enum class Procedure : uint8_t {
+constexpr uint32_t kJobCompletedEvents = 21;
+enum class Procedure : uint16_t {
   kOpen = 1,
   kGetXml = 14,
   kGetMaxMemory = 17,
@@ -52,7 +53,9 @@ enum class Procedure : uint8_t {
   kRegisterForEvents = 105,
   kLifecycleEvent = 107,
   kGetJobInfo = 163,
-  kGetState = 212
+  kGetState = 212,
+  kRegisterForEventsOfAKind = 316,
+  kJobCompletedEvent = 363
 };
 
 // A message begins with its length, program, version, procedure, type, serial and status.
@@ -120,12 +123,14 @@ class Client {
     return receive(procedure);
   }
 
-  // Returns the body of the next message, which has to be of that procedure.
-  Result<std::string> receive(Procedure procedure) {
+  // Returns the body of the next message, which has to be of that procedure or of `other`.
+  Result<std::string> receive(Procedure procedure, std::optional<Procedure> other = {}) {
     std::string header = PF_TRY(read(kHeaderBytes));
     uint32_t bytes = first_word_of(header);
+    const uint32_t number = first_word_of(header.substr(3 * kWordBytes));
+    has_had_other_ = other && number == std::to_underlying(*other);
     if (bytes < kHeaderBytes || bytes > kMaxReplyBytes ||
-        first_word_of(header.substr(3 * kWordBytes)) != std::to_underlying(procedure)) {
+        (number != std::to_underlying(procedure) && !has_had_other_)) {
       return fail("its answer to call {} is malformed", std::to_underlying(procedure));
     }
     std::string body = PF_TRY(read(bytes - kHeaderBytes));
@@ -138,6 +143,7 @@ class Client {
     return refusal;
   }
 
+  bool has_had_other() const { return has_had_other_; }
   // libvirt's number for the error of the last call that it refused.
   uint32_t last_error() const { return last_error_; }
 
@@ -162,6 +168,7 @@ class Client {
   Fd socket_;
   uint32_t serial_ = 0;
   uint32_t last_error_ = 0;
+  bool has_had_other_ = false;
   Instant deadline_;
   std::function<bool()> is_moot_;
 };
@@ -218,6 +225,20 @@ std::vector<DomainMemory::Dimm> dimms_in(std::string_view reply) {
   return dimms;
 }
 
+// It has the number of our subscription, the domain's name, UUID and number, and a list of figures.
+Result<DomainStop> job_in(std::string_view event) {
+  event.remove_prefix(std::min(event.size(), kWordBytes));
+  DomainStop stop{.domain = std::string(
+                      event.substr(std::min(event.size(), kWordBytes), first_word_of(event)))};
+  const size_t name_bytes = text(stop.domain).size();
+  if (event.size() < name_bytes + sizeof(Uuid)) return fail("its event is malformed");
+  std::memcpy(stop.uuid.data(), &event[name_bytes], sizeof(Uuid));
+  stop.figures = event.substr(name_bytes).contains(text("time_elapsed_net"))
+                     ? DomainStop::Figures::kTheDestinationsToo
+                     : DomainStop::Figures::kOnlyOurs;
+  return stop;
+}
+
 }  // namespace
 
 Result<Uuid> ask_for_uuid(const std::filesystem::path& socket, std::string_view domain) {
@@ -256,6 +277,7 @@ ownership::DomainState glance_at_state(const std::filesystem::path& socket,
 
 Result<Fd> ask_for_events(const std::filesystem::path& socket) {
   Client client = PF_TRY(Client::connect(socket, kPatienceForState));
+  PF_TRY(client.call(Procedure::kRegisterForEventsOfAKind, word(kJobCompletedEvents) + word(0)));
   PF_TRY(client.call(Procedure::kRegisterForEvents));
   return client.release();
 }
@@ -263,8 +285,10 @@ Result<Fd> ask_for_events(const std::filesystem::path& socket) {
 // It has the domain's name, UUID and number, then what has happened, and why.
 Result<std::optional<DomainStop>> read_event(Fd& connection) {
   Client client(std::move(connection), now() + kPatienceForState);
-  std::string event = PF_TRY(client.receive(Procedure::kLifecycleEvent));
+  std::string event =
+      PF_TRY(client.receive(Procedure::kLifecycleEvent, Procedure::kJobCompletedEvent));
   connection = client.release();
+  if (client.has_had_other()) return PF_TRY(job_in(event));
   constexpr size_t kBytesAfterName = sizeof(Uuid) + 3 * kWordBytes;
   if (event.size() < kWordBytes + kBytesAfterName) return fail("its event is malformed");
   if (first_word_of(event.substr(event.size() - 2 * kWordBytes)) != kStoppedEvent)

@@ -65,7 +65,12 @@ Result<bool> ask_if_in_job(const std::filesystem::path& socket, std::string_view
 struct DomainStop {
   std::string domain;
   Uuid uuid{};
-  bool has_migrated = false;  // Its destination has told libvirtd that it has the domain.
+  // After QEMU's own postcopy libvirtd says so whatever the destination has answered.
+  bool has_migrated = false;
+  // It has then told the figures of that migration, in a second event. Some of them are there only
+  // if the destination has finished the move, and its clock is not behind this host's.
+  enum class Figures : uint8_t { kUntold, kOnlyOurs, kTheDestinationsToo };
+  Figures figures = Figures::kUntold;
 };
 
 // Returns a connection on which libvirtd tells of its domains from now on. It waits for a second.
