@@ -112,6 +112,7 @@ install(TARGETS pageferry-agent DESTINATION ${CMAKE_INSTALL_SBINDIR})
 pageferry_test(agent
   SOURCES
     descriptor_store_test.cc
+    pick_up_order_test.cc
     config/config_test.cc
     config/link_rate_test.cc
     host/vmms/census_test.cc
