@@ -14,6 +14,7 @@ pageferry_library(agent
     host/records/departures.cc
     host/resources/headroom.cc
     host/records/history.cc
+    host/records/merged_status.cc
     host/resources/host_facts.cc
     host/records/acquaintances.cc host/vmms/launcher.cc host/vmms/launches.cc
     host/vmms/left_paused.cc
@@ -119,6 +120,7 @@ pageferry_test(agent
     host/resources/hash_pool_test.cc
     host/records/boot_notes_test.cc
     host/records/history_test.cc
+    host/records/merged_status_test.cc
     host/records/acquaintances_test.cc host/vmms/launcher_test.cc
     host/resources/shared_core_test.cc
     host/resources/spare_memory_test.cc

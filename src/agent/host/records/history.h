@@ -43,8 +43,8 @@ class History {
   // For figures that are about to be shown without being saved. A later agent's record has no less.
   void note_shown(const v1::Migration& migration) { shown_.note(migration); }
   void raise_to_shown(v1::Migration& migration) { shown_.raise(migration); }
-  void show_noted_ending(v1::Migration& open) { shown_.show_ending(open); }
-  bool show_other_attempt(v1::Migration& past) { return shown_.show_other_attempt(past); }
+  ShownFigures::Figures shown_of(const std::string& id) { return shown_.find(id); }
+  void show_noted_ending(v1::Migration& open) { shown_of(open.id()).show_ending(open); }
   void note_boot_for_lost_records(const std::string& vm) { shown_.note_boot(vm); }
   bool forget_boot_for_lost_record(const std::string& id, uint64_t berth) {
     return shown_.forget_boot(id, berth);

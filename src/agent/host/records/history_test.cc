@@ -54,7 +54,7 @@ TEST(History, AChangeToAnEarlierAttemptLeavesTheNotedEndingOfALaterOne) {
   auto open = [&] { return History::open(dir / "disk", History::kKeptEnded, dir / "shown"); };
   open()->note_shown(second);
   ASSERT_TRUE(open()->save(first));
-  EXPECT_TRUE(open()->show_other_attempt(first));
+  EXPECT_TRUE(open()->shown_of("move").show_other_attempt(first));
   EXPECT_EQ(first.outcome(), v1::OUTCOME_COMPLETED);
   EXPECT_EQ(first.berth(), 2);
   EXPECT_FALSE(first.has_kept_in());

@@ -83,6 +83,26 @@ void ShownFigures::Figures::put_ending(int shown, v1::Migration& open) const {
   open.clear_standstill();
 }
 
+void ShownFigures::Figures::show_ending(v1::Migration& open) const {
+  if (ending == v1::OUTCOME_UNSPECIFIED || !v1::Outcome_IsValid(ending) ||
+      (open.role() == v1::ROLE_DESTINATION && open.berth() != berth))
+    return;
+  put_ending(ending, open);
+  open.set_reason("this host's disk has missed the end");
+}
+
+bool ShownFigures::Figures::show_other_attempt(v1::Migration& past) const {
+  const int shown = ending_in_place_of(past);
+  if (shown == v1::OUTCOME_UNSPECIFIED) return false;
+  past.set_berth(berth);
+  put_ending(shown, past);
+  past.set_reason("this host's disk has missed the last attempt");
+  past.set_source_has_ended(source_has_ended);
+  past.clear_presence_id();
+  past.clear_kept_in();
+  return true;
+}
+
 std::set<std::string> ShownFigures::recall(Records& records) {
   ScopedLock lock(mutex_);
   std::set<std::string> restored;
@@ -236,31 +256,10 @@ bool ShownFigures::write(const std::string& id, const Figures& figures) {
   return true;
 }
 
-void ShownFigures::show_ending(v1::Migration& open) {
+ShownFigures::Figures ShownFigures::find(const std::string& id) {
   ScopedLock lock(mutex_);
-  auto found = noted_.find(open.id());
-  if (found == noted_.end()) return;
-  const Figures& noted = found->second;
-  if (noted.ending == v1::OUTCOME_UNSPECIFIED || !v1::Outcome_IsValid(noted.ending) ||
-      (open.role() == v1::ROLE_DESTINATION && open.berth() != noted.berth))
-    return;
-  noted.put_ending(noted.ending, open);
-  open.set_reason("this host's disk has missed the end");
-}
-
-bool ShownFigures::show_other_attempt(v1::Migration& past) {
-  ScopedLock lock(mutex_);
-  auto found = noted_.find(past.id());
-  if (found == noted_.end()) return false;
-  int ending = found->second.ending_in_place_of(past);
-  if (ending == v1::OUTCOME_UNSPECIFIED) return false;
-  past.set_berth(found->second.berth);
-  found->second.put_ending(ending, past);
-  past.set_reason("this host's disk has missed the last attempt");
-  past.set_source_has_ended(found->second.source_has_ended);
-  past.clear_presence_id();
-  past.clear_kept_in();
-  return true;
+  auto found = noted_.find(id);
+  return found != noted_.end() ? found->second : Figures();
 }
 
 bool ShownFigures::was_cancelled(const std::string& id) {
