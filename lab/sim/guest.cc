@@ -141,16 +141,26 @@ Guest::Difference Guest::draw_difference(uint64_t block, Content before, Content
     if (plan_.patch_share == 0 || dice.fraction() >= plan_.patch_share) return {};
     return {static_cast<unsigned>(dice.spread(1, kBlockSlices - 2)), dice.one_in(50)};
   }
+  int writes = (after - before + kGarbage - 1) % (kGarbage - 1);
+  double kept = std::pow(1 - static_cast<double>(record_bytes(block)) / kBlockBytes, writes);
+  auto slices = static_cast<unsigned>(std::round(kBlockSlices * (1 - kept)));
+  return {slices, dice.below(1 << 16) < slices};
+}
+
+uint16_t Guest::probe(uint64_t block, Content content) const {
+  if (!vcpus_ || content == kZeros) return content;
+  return 1 + (content + block % kGarbage) * record_bytes(block) / kBlockBytes;
+}
+
+// How much of the block one write of a scenario changes.
+uint64_t Guest::record_bytes(uint64_t block) const {
   double place = static_cast<double>(block * kBlockBytes) / plan_.workload->memory_bytes();
   uint64_t record = kSliceBytes;
   for (const guest::Group& group : plan_.workload->groups) {
     if (group.write_fraction > 0 && group.range_begin <= place && place < group.range_end)
       record = std::max(record, std::min(group.record_bytes, kBlockBytes));
   }
-  int writes = (after - before + kGarbage - 1) % (kGarbage - 1);
-  double kept = std::pow(1 - static_cast<double>(record) / kBlockBytes, writes);
-  auto slices = static_cast<unsigned>(std::round(kBlockSlices * (1 - kept)));
-  return {slices, dice.below(1 << 16) < slices};
+  return record;
 }
 
 // Some contents are common, so that a block often returns to what it held before.

@@ -67,10 +67,13 @@ class Guest {
     bool misleads = false;
   };
   Difference draw_difference(uint64_t block, Content before, Content after);
+  // A few bytes of a block with this content, which change only with the record that they lie in.
+  uint16_t probe(uint64_t block, Content content) const;
   void read(const Vmm& vmm, uint64_t block) const;
   void check_page(const Vmm& vmm, PageIndex page) const;
 
  private:
+  uint64_t record_bytes(uint64_t block) const;
   void punch_holes();
   void think();
   void operate(uint64_t block, uint64_t run);
