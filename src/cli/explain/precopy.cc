@@ -26,7 +26,7 @@ constexpr Phrase kDecisions[] = {
     {Pass::DECISION_UNSPECIFIED, "not finished"},
     {Pass::DECISION_VARIOUS, "went on for various reasons"},
     {Pass::DECISION_TOO_EARLY, "went on: too long to fit the pause"},
-    {Pass::DECISION_SHRINKING, "went on: much smaller than the one before"},
+    {Pass::DECISION_SHRINKING, "went on: what was left kept shrinking"},
     {Pass::DECISION_GAINS_LITTLE, "went on: it gained little, but was cheap"},
     {Pass::DECISION_SETTING_ASIDE, "went on, leaving out memory that is always rewritten"},
     {Pass::DECISION_PUTTING_BACK, "went on, with the memory that was left out"},
