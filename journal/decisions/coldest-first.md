@@ -1,0 +1,1 @@
+# Send the coldest blocks first
