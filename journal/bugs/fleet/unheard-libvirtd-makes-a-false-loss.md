@@ -22,6 +22,8 @@ Two more cases were mended later. A domain that arrives paused counts too, under
 
 A move that no planner saw in precopy had nothing to tie it to a QEMU. Each host now also reports when those QEMUs were started. libvirt starts the receiver before the source begins, and a host has one domain of a name. So one that was started in the minute before the move began is its receiver, and a namesake that comes later is not. Both times are converted by the hosts' reports, so their clocks need not agree.
 
-**What stays.** The answer is still "may have been lost" if the domain arrives paused and its libvirtd restarts, if the address is neither in the destination's certificate nor the one that it calls from, or if no planner saw the precopy and disks were copied for over a minute before it. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
+A VM that was shut down while its order came too late to be obeyed also counted as perhaps lost. The agent now tells of that order as of one that it has refused. With an agent stalled for 2 to 4 s, two of four drains exited with 13 on fa98b1fa, and none of four does now. `Uplink.IgnoresOrdersThatMayHaveOutlivedTheirLease` checks it.
+
+**What stays.** If the order goes with its connection or its planner instead, nothing proves that no move began, since the source's disk may have missed one. The answer is also still "may have been lost" if the domain arrives paused and its libvirtd restarts, if the address is neither in the destination's certificate nor the one that it calls from, or if no planner saw the precopy and disks were copied for over a minute before it. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
 
 **Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` was expected to fail, and now passes.

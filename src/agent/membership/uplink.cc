@@ -91,6 +91,7 @@ Result<> Uplink::listen() {
       obey(orders, answered->second);
     } else {
       session_.voided = orders.number();
+      tell_of_vms_that_have_gone(orders);
     }
     if (orders.has_copy()) {
       store_.keep_copy(orders.copy());
@@ -130,6 +131,15 @@ void Uplink::obey(const v1::Orders& orders, Instant answered) {
   for (const std::string& id : orders.cancel()) std::ignore = control_.cancel(id);
   // This is refused only when it is no longer needed.
   for (const std::string& vm : orders.switch_over()) std::ignore = control_.switch_over(vm);
+}
+
+// The planner could not tell otherwise that such a VM has not been lost by its move.
+void Uplink::tell_of_vms_that_have_gone(const v1::Orders& void_orders) {
+  for (const v1::MigrateRequest& request : void_orders.migrate()) {
+    if (std::ranges::count(control_.vms(), request.vm(), &v1::Vm::name) > 0) continue;
+    not_started_.push_back(
+        failure_to_start(request, fail("it had stopped before its order came").error()));
+  }
 }
 
 void Uplink::set_closed(bool closed) {

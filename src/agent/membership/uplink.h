@@ -53,6 +53,7 @@ class Uplink {
   };
 
   Result<> listen();
+  void tell_of_vms_that_have_gone(const v1::Orders& void_orders);
   void obey(const v1::Orders& orders, Instant answered);
   void set_closed(bool closed);
   void report();

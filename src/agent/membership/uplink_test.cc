@@ -21,10 +21,17 @@ using testing::Not;
 
 // Once it stalls between deciding and sending, as a paused process would.
 class StallingPlanner final : public v1::Hosts::Service {
+ public:
+  std::atomic<bool> has_heard_of_late = false;
+
+ private:
   grpc::Status Attend(grpc::ServerContext*,
                       grpc::ServerReaderWriter<v1::Orders, v1::Report>* stream) override {
     for (v1::Report report; stream->Read(&report);) {
       bool stalls = answers_++ == 0;
+      for (const v1::Migration& move : report.migrations()) {
+        if (move.vm() == "late" && move.outcome() == v1::OUTCOME_FAILED) has_heard_of_late = true;
+      }
       v1::Orders orders;
       orders.set_number(report.number());
       orders.set_answers(report.number());
@@ -51,6 +58,7 @@ TEST(Uplink, IgnoresOrdersThatMayHaveOutlivedTheirLease) {
     std::this_thread::sleep_for(10ms);
   }
   EXPECT_THAT(control.calls(), Not(Contains(HasSubstr("late"))));
+  EXPECT_TRUE(planner.has_heard_of_late);
 }
 
 TEST(DiskStore, KeepsAGrantForOneBootOrUntilItIsGivenBack) {
