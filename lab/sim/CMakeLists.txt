@@ -35,7 +35,7 @@ else()
   endforeach()
   add_test(NAME sim_full_size COMMAND pageferry-sim --full-size)
   set_tests_properties(sim_full_size PROPERTIES COST 100) # The longest test starts first.
-  add_executable(sim_limits_test limits_test.cc link_supply_test.cc)
+  add_executable(sim_limits_test limits_test.cc link_supply_test.cc precopy_order_test.cc)
   target_link_libraries(sim_limits_test PRIVATE sim GTest::gmock_main)
   add_test(NAME sim_limits COMMAND sim_limits_test)
   include(planted_bugs.cmake)
