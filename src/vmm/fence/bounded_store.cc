@@ -142,7 +142,10 @@ Result<> BoundedStore::probe() {
 }
 
 Result<MarkStore::Look> BoundedStore::look(uint32_t vm) {
-  return ask([=](MarkStore& store) { return store.look(vm); });
+  return ask([=, is_doubted = is_doubted_.exchange(false)](MarkStore& store) {
+    if (is_doubted) store.doubt();
+    return store.look(vm);
+  });
 }
 
 Result<> BoundedStore::lock(uint32_t vm, bool beside_a_reader) {
@@ -194,8 +197,12 @@ Result<> BoundedStore::flush() {
   return ask([](MarkStore& store) { return store.flush(); });
 }
 
-Result<> BoundedStore::note_run_under_this_name() {
-  return ask([](MarkStore& store) { return store.note_run_under_this_name(); });
+Result<bool> BoundedStore::note_run_under_this_name(bool is_shared) {
+  return ask([=](MarkStore& store) { return store.note_run_under_this_name(is_shared); });
+}
+
+Result<> BoundedStore::end_former_name() {
+  return ask([](MarkStore& store) { return store.end_former_name(); });
 }
 
 bool BoundedStore::is_reserved(uint32_t vm) {

@@ -50,7 +50,8 @@ class BoundedStore final : public MarkStore {
   Result<Mark> read() override;
   Result<> write(const Mark& mark) override;
   Result<> flush() override;
-  Result<> note_run_under_this_name() override;
+  Result<bool> note_run_under_this_name(bool is_shared) override;
+  Result<> end_former_name() override;
   bool is_reserved(uint32_t vm) override;
   Result<> check_is_sound() const override;
   bool has_lapsed_writer() const override;

@@ -22,15 +22,15 @@ class LastNameInImage final : public LastName {
  public:
   LastNameInImage(std::string path, uint64_t domain) : path_(std::move(path)), domain_(domain) {}
 
-  Lookup<Home> find() override {
-    const std::optional<uint32_t> key = PF_TRY(read()).last_key_of(domain_);
-    if (!key) return std::nullopt;
-    return Home{path_, *key};
+  Lookup<LastRun> find() override {
+    const std::optional<NameTable::Run> run = PF_TRY(read()).last_run_of(domain_);
+    if (!run) return std::nullopt;
+    return LastRun{{path_, run->key}, run->stamp};
   }
 
-  Result<> note_run(const Home& own) override {
+  Result<> note_run(const LastRun& run) override {
     NameTable table = PF_TRY(read());
-    table.note_run(domain_, own.key);
+    table.note_run(domain_, {run.home.key, run.stamp});
     const std::string bytes = table.bytes();
     if (::setxattr(path_.c_str(), NameTable::kAttribute, bytes.data(), bytes.size(), 0) != 0)
       return fail_on_storage("writing the mark of", path_);
@@ -58,7 +58,7 @@ class LastNameInDirectory final : public LastName {
   LastNameInDirectory(std::filesystem::path own_file, uint64_t domain)
       : own_file_(std::move(own_file)), link_(fmt::format("~{:016x}", domain)) {}
 
-  Lookup<Home> find() override {
+  Lookup<LastRun> find() override {
     PF_TRY(check_is_mounted(own_file_));
     const std::filesystem::path link = own_file_.parent_path() / link_;
     std::error_code error;
@@ -66,11 +66,11 @@ class LastNameInDirectory final : public LastName {
     errno = error.value();
     if (errno == ENOENT) return std::nullopt;
     if (error) return fail_on_storage("reading", link);
-    return Home{own_file_.parent_path() / file, key_of(file.substr(0, file.find('@')))};
+    return LastRun{{own_file_.parent_path() / file, key_of(file.substr(0, file.find('@')))}};
   }
 
   // To make the link changes the directory, which a dead host can hold up, so nobody waits for it.
-  Result<> note_run(const Home& /*own*/) override {
+  Result<> note_run(const LastRun& /*run*/) override {
     try {
       start_library_thread("pf-name", [file = own_file_, link = link_] {
         retry_if_short(
@@ -110,41 +110,62 @@ DomainStore::DomainStore(Kind kind, Home own, std::unique_ptr<LastName> last_nam
       open_(std::move(open)),
       store_(open_(own_)) {}
 
-// It is read only once, so that no pause waits for it. A later run under another name makes this
-// name's copies stale.
+// No pause waits for this once the record has this name: a later run under another name then makes
+// this name's copies stale. A boot may have no entry to be made stale, and calls doubt().
 Result<> DomainStore::find_former_name() {
-  if (has_looked_) return {};
-  const Lookup<Home> last = last_name_->find();
+  const bool is_settled = has_run_ || (!is_doubted_ && last_run_ && last_run_->home == own_);
+  if (has_looked_ && (is_settled || store_->is_open())) return {};
+  const Lookup<LastRun> last = last_name_->find();
   if (last.is_unknown()) return unless_it_keeps_none(std::unexpected(last.doubt()));
-  has_looked_ = true;
-  is_last_name_ = last.is_found() && *last == own_;
-  if (last.is_found() && !is_last_name_) {
-    former_ = open_(*last);
-    former_key_ = last->key;
+  std::optional<FormerName> former;
+  std::unique_ptr<MarkStore> store;
+  if (former_store_) former_store_->unlock();
+  if (last.is_found() && last->home != own_) {
+    store = open_(last->home);
+    const Result<Look> seen = store->look(last->home.key);
+    if (!seen) PF_TRY(unless_it_keeps_none(std::unexpected(seen.error())));
+    // A VMM that keeps no record of names has come to a shared disk under that name since. Nothing
+    // says that it is this domain.
+    const uint32_t stamp = seen ? seen->mark.entry_stamp(last->home.key) : 0;
+    if (seen && (last->stamp == 0 || stamp == 0 || stamp == last->stamp))
+      former = {last->home, seen->mark.only_copies(), seen->holder};
   }
+  former_store_ = former ? std::move(store) : nullptr;
+  former_ = std::move(former);
+  last_run_ = *last.known();
+  if (!std::exchange(has_looked_, true)) former_at_write_ = former_;
+  is_doubted_ = false;
   return {};
 }
 
+// As with any stale copy, an operator clears this one by removing its mark.
+Mark DomainStore::with_run_under_former_name(Mark mark) {
+  stamp_ = mark.entry_stamp(own_.key);
+  if (mark.latest(own_.key) == nullptr) former_at_write_ = former_;
+  if (former_ && (!former_at_write_ || former_at_write_->home != former_->home ||
+                  former_->mark.shows_run_since(former_->home.key, former_at_write_->mark)))
+    mark.make_stale_but(own_.key, 0);
+  return mark;
+}
+
 Result<> DomainStore::probe() {
-  PF_TRY(find_former_name());
+  if (!has_looked_) PF_TRY(find_former_name());
   return store_->probe();
 }
 
 Result<MarkStore::Look> DomainStore::look(uint32_t vm) {
   PF_TRY(find_former_name());
   Look seen = PF_TRY(store_->look(vm));
-  if (former_ && seen.holder == Holder::kNobody) {
-    const Result<Look> former = former_->look(former_key_);
-    if (!former) PF_TRY(unless_it_keeps_none(std::unexpected(former.error())));
-    if (former) seen.holder = former->holder;
-  }
+  seen.mark = with_run_under_former_name(seen.mark);
+  if (former_ && !store_->is_open() && seen.holder == Holder::kNobody)
+    seen.holder = former_->holder;
   return seen;
 }
 
 Result<> DomainStore::lock(uint32_t vm, bool beside_a_reader) {
   PF_TRY(find_former_name());
   if (former_) {
-    const Result<> locked = former_->lock(former_key_, beside_a_reader);
+    const Result<> locked = former_store_->lock(former_->home.key, beside_a_reader);
     if (!locked && locked.error().kind == Error::Kind::kRefused) return locked;
     PF_TRY(unless_it_keeps_none(locked));
   }
@@ -152,39 +173,77 @@ Result<> DomainStore::lock(uint32_t vm, bool beside_a_reader) {
 }
 
 void DomainStore::doubt() {
+  is_doubted_ = true;
   store_->doubt();
-  if (former_) former_->doubt();
+  if (former_) former_store_->doubt();
 }
 
 void DomainStore::unlock() {
   store_->unlock();
-  if (former_) former_->unlock();
+  if (former_) former_store_->unlock();
 }
 
 bool DomainStore::is_reserved(uint32_t vm) {
   return store_->is_reserved(vm) ||
-         (former_ && former_->is_open() && former_->is_reserved(former_key_));
+         (former_ && former_store_->is_open() && former_store_->is_reserved(former_->home.key));
 }
 
 bool DomainStore::is_reserved_as_base() {
-  return store_->is_reserved_as_base() || (former_ && former_->is_reserved_as_base());
+  return store_->is_reserved_as_base() || (former_ && former_store_->is_reserved_as_base());
 }
 
-Result<> DomainStore::make_former_copies_stale() {
-  Turn turn = PF_TRY(former_->await_turn());
-  Mark mark = PF_TRY(former_->read());
-  mark.make_stale_but(former_key_, 0);
-  PF_TRY(former_->write(mark));
+Result<Mark> DomainStore::read() { return with_run_under_former_name(PF_TRY(store_->read())); }
+
+// A copy that arrives paused changes the stamp, and must not pass for another domain.
+Result<> DomainStore::write(const Mark& mark) {
+  PF_TRY(store_->write(mark));
+  former_at_write_ = former_;
+  stamp_ = mark.entry_stamp(own_.key);
+  if (!last_run_ || last_run_->home != own_ || last_run_->stamp == 0) return {};
+  is_shared_ = true;
+  return note_last_run();
+}
+
+Result<> DomainStore::note_last_run() {
+  const LastRun run{own_, is_shared_ ? stamp_ : 0};
+  if (last_run_ != run) PF_TRY(unless_it_keeps_none(last_name_->note_run(run)));
+  last_run_ = run;
+  return {};
+}
+
+Result<> DomainStore::rewrite_former_mark(const std::function<void(Mark&)>& change) {
+  if (!former_store_->is_open()) return {};
+  Turn turn = PF_TRY(former_store_->await_turn());
+  Mark mark = PF_TRY(former_store_->read());
+  change(mark);
+  PF_TRY(former_store_->write(mark));
   turn.reset();
-  return former_->flush();
+  return former_store_->flush();
 }
 
-Result<> DomainStore::note_run_under_this_name() {
-  if (is_last_name_ || !has_looked_) return {};
-  if (former_ && former_->is_open()) PF_TRY(unless_it_keeps_none(make_former_copies_stale()));
-  PF_TRY(unless_it_keeps_none(last_name_->note_run(own_)));
-  is_last_name_ = true;
-  if (former_) std::exchange(former_, nullptr)->unlock();
+Result<bool> DomainStore::note_run_under_this_name(bool is_shared) {
+  if (!has_looked_) return false;
+  is_shared_ = is_shared;
+  if (former_) {
+    PF_TRY(unless_it_keeps_none(rewrite_former_mark([](Mark&) {})));
+    return true;
+  }
+  PF_TRY(note_last_run());
+  has_run_ = true;
+  return false;
+}
+
+// A copy whose entry has been dropped, or that has the image as a base, goes by the added entry.
+Result<> DomainStore::end_former_name() {
+  if (!former_) return {};
+  PF_TRY(unless_it_keeps_none(rewrite_former_mark([key = former_->home.key](Mark& mark) {
+    mark.note(key, {mark.draw_number(1, {})});
+    mark.make_stale_but(key, 0);
+  })));
+  PF_TRY(note_last_run());
+  has_run_ = true;
+  former_.reset();
+  std::exchange(former_store_, nullptr)->unlock();
   return {};
 }
 

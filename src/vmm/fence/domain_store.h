@@ -16,12 +16,19 @@ struct Home {
   bool operator==(const Home&) const = default;
 };
 
+struct LastRun {
+  Home home;
+  uint32_t stamp = 0;  // As NameTable::Run has it.
+
+  bool operator==(const LastRun&) const = default;
+};
+
 // One place's record of the name under which a domain last ran. Errors are as those of MarkStore.
 class LastName {
  public:
   virtual ~LastName() = default;
-  virtual Lookup<Home> find() = 0;
-  virtual Result<> note_run(const Home& own) = 0;
+  virtual Lookup<LastRun> find() = 0;
+  virtual Result<> note_run(const LastRun& run) = 0;
 };
 
 // `domain` is the hash of its UUID.
@@ -30,7 +37,9 @@ std::unique_ptr<LastName> last_name_in_directory(const std::string& own_file, ui
 
 // The store of a domain, which goes by its present name as every release does. If the domain last
 // ran here under another name, this also takes and heeds that name's lock, until it has run and has
-// made that name's copies stale.
+// made that name's copies stale. A run under another name cannot know of a copy that has yet to run
+// under this one, so such a copy looks for that run itself, and then reads its own entries as
+// stale.
 class DomainStore final : public MarkStore {
  public:
   using Open = std::function<std::unique_ptr<MarkStore>(const Home&)>;
@@ -44,7 +53,10 @@ class DomainStore final : public MarkStore {
   void unlock() override;
   bool is_reserved(uint32_t vm) override;
   bool is_reserved_as_base() override;
-  Result<> note_run_under_this_name() override;
+  Result<Mark> read() override;
+  Result<> write(const Mark& mark) override;
+  Result<bool> note_run_under_this_name(bool is_shared) override;
+  Result<> end_former_name() override;
 
   bool is_file() const override { return store_->is_file(); }
   uint64_t identity() const override { return store_->identity(); }
@@ -53,8 +65,6 @@ class DomainStore final : public MarkStore {
   void end_reservation() override { store_->end_reservation(); }
   Result<> begin_turn() override { return store_->begin_turn(); }
   void end_turn() override { store_->end_turn(); }
-  Result<Mark> read() override { return store_->read(); }
-  Result<> write(const Mark& mark) override { return store_->write(mark); }
   bool has_lapsed_writer() const override { return store_->has_lapsed_writer(); }
   Result<> flush() override { return store_->flush(); }
   Result<> check_is_sound() const override { return store_->check_is_sound(); }
@@ -72,17 +82,30 @@ class DomainStore final : public MarkStore {
   }
 
  private:
+  struct FormerName {
+    Home home;
+    Mark mark;
+    Holder holder = Holder::kNobody;
+  };
+
   Result<> find_former_name();
-  Result<> make_former_copies_stale();
+  Mark with_run_under_former_name(Mark mark);
+  Result<> rewrite_former_mark(const std::function<void(Mark&)>& change);
+  Result<> note_last_run();
 
   const Home own_;
   const std::unique_ptr<LastName> last_name_;
   const Open open_;
   const std::unique_ptr<MarkStore> store_;
-  std::unique_ptr<MarkStore> former_;
-  uint32_t former_key_ = 0;
+  std::optional<LastRun> last_run_;  // As last read or written.
+  std::unique_ptr<MarkStore> former_store_;
+  std::optional<FormerName> former_;           // As last read, if there is such a store.
+  std::optional<FormerName> former_at_write_;  // What that was at this copy's latest write.
+  uint32_t stamp_ = 0;                         // Of this name, as last read or written.
   bool has_looked_ = false;
-  bool is_last_name_ = false;  // Or the place can keep no such record.
+  bool is_doubted_ = false;
+  bool is_shared_ = false;
+  bool has_run_ = false;
 };
 
 }  // namespace pageferry::fence

@@ -153,7 +153,15 @@ void Fence::handle_guest_end() {
   handle_stop();
 }
 
+// A boot that waits may have no entry, so a run under another name shows only in the record of
+// names.
+void Fence::doubt_if_booting() {
+  if (!is_booting_ || domain_ == 0) return;
+  for (Place& place : places_) place.file->doubt();
+}
+
 Result<> Fence::look_at_all() {
+  doubt_if_booting();
   Result<> seen = at_each_place([this](Place& place) { return look_at(place); }, Access::kLooks);
   sum_up_troubles();
   return seen;
@@ -162,6 +170,7 @@ Result<> Fence::look_at_all() {
 Result<> Fence::take_all() {
   if (state_ != State::kStopped) return {};
   has_kept_locks_ = false;
+  doubt_if_booting();
   PF_TRY(at_each_place([this](Place& place) { return take_at(place); }));
   state_ = State::kTaken;
   // The VMM may write from now on, unless another QEMU keeps it off the image.
@@ -194,6 +203,9 @@ Result<> Fence::note_run() {
   if (std::ranges::any_of(places_, &Place::owes_flush))
     PF_TRY(at_each_place(flush, Access::kFlushes));
   PF_TRY(check_can_outdate_save());
+  // This strands a source under another name, so it comes after all else that can hang or fail.
+  if (std::ranges::any_of(places_, &Place::has_former_name))
+    PF_TRY(at_each_place(end_former_name_at, Access::kFlushes));
   for (Place& place : places_) place.save_to_outdate = 0;
   state_ = State::kRunning;
   awaits_start_ = false;

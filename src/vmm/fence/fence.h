@@ -68,9 +68,10 @@ class Fence {
   uint64_t domain() const { return domain_; }
 
   // The disks that the VM may write, and the images below them. A boot from a definition that is
-  // older than a snapshot marks one of those.
+  // older than a snapshot marks one of those. `shared` has the disks that other VMs may write too.
   void set_disks(const std::vector<std::string>& paths,
-                 const std::vector<std::string>& backing = {});
+                 const std::vector<std::string>& backing = {},
+                 const std::vector<std::string>& shared = {});
   // set_disks() notes in the background that the VM has left an image. Call this before the VMM
   // closes that image, or its manager takes it away.
   void await_notes_on_left_images(Instant deadline);
@@ -204,8 +205,10 @@ class Fence {
     bool is_exclusive = false;  // As its pause began, QEMU's locks kept other writers off.
     Mark last_seen;
     bool names_copy = false;
+    bool is_shared = false;
     bool owes_flush = false;
-    bool owes_run = false;  // The mark calls others fresh although this copy has run.
+    bool has_former_name = false;  // A run has been noted, but not yet for that name's copies.
+    bool owes_run = false;         // The mark calls others fresh although this copy has run.
     // Until a restored copy has run: the digest of the saved state that the mark calls fresh.
     uint64_t save_to_outdate = 0;
     bool has_refused_write = false;  // At the latest update(), though its storage works.
@@ -239,6 +242,7 @@ class Fence {
   enum class Flush : bool { kAtOnce, kLater };
   Result<> note_run_at(Place& place, Flush flush = Flush::kAtOnce) const;
   static Result<> flush_at(Place& place);
+  static Result<> end_former_name_at(Place& place);
   static void note_if_run_is_owed(Place& place, bool is_noted);
 
   Result<> lock(Place& place) const;
@@ -266,6 +270,7 @@ class Fence {
   std::optional<uint32_t> count_copies_below(uint64_t saved_above = 0) const PF_REQUIRES(mutex_);
   Result<> check_below_as_saved(uint64_t digest) PF_REQUIRES(mutex_);
   Result<> check_can_outdate_save() const PF_REQUIRES(mutex_);
+  void doubt_if_booting() PF_REQUIRES(mutex_);
   Result<> look_at_all() PF_REQUIRES(mutex_);
   Result<> take_all() PF_REQUIRES(mutex_);
   void note_run_until_done(bool awaits_start);

@@ -73,7 +73,8 @@ Fence::Place& Fence::add_image(Kind kind, const std::string& path) {
 }
 
 void Fence::set_disks(const std::vector<std::string>& paths,
-                      const std::vector<std::string>& backing) {
+                      const std::vector<std::string>& backing,
+                      const std::vector<std::string>& shared) {
   ScopedLock lock(mutex_);
   auto paths_of = [&](Kind kind) -> auto& { return kind == Kind::kImage ? paths : backing; };
   auto is_among = [](const auto& list, const Place& place) {
@@ -119,6 +120,7 @@ void Fence::set_disks(const std::vector<std::string>& paths,
     }
   }
   for (Place& place : places_) {
+    place.is_shared = is_among(shared, place);
     if (place.identity == 0 && place.file->kind() == Kind::kImage)
       place.identity = place.file->identity();
   }

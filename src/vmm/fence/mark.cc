@@ -160,6 +160,13 @@ bool Mark::shows_save_since(uint32_t vm, uint64_t unix_ms) const {
   });
 }
 
+uint32_t Mark::entry_stamp(uint32_t vm) const {
+  const auto* found = std::ranges::find_if(entries_, [&](const Entry& one) {
+    return one.vm == vm && tells_time_of(one, Copy::kTimeOfEntry);
+  });
+  return found != entries_.end() ? static_cast<uint32_t>(time_in(*found)) | 1U << 31 : 0;
+}
+
 bool Mark::was_left(uint32_t vm) const {
   for (const Entry& one : entries_) {
     if (one.vm != vm) continue;

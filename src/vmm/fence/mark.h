@@ -88,6 +88,8 @@ class Mark {
   // Whether a VMM has kept this mark for the VM in that move, which began at that time, or later.
   // With no move, any counts. A time of 0 is unknown. False if the VM has left the image since.
   bool was_kept_since(uint32_t vm, std::optional<uint64_t> move, uint64_t unix_ms) const;
+  // Stands for the time that note_time_of_entry() was last told. It is 0 if there is none.
+  uint32_t entry_stamp(uint32_t vm) const;
   // Whether note_left() still holds.
   bool was_left(uint32_t vm) const;
   // Whether no run has been noted since that copy's entry but one of this attempt.

@@ -41,7 +41,8 @@ class MarkStore {
   // Takes the VM's lock, unless that is done. The error is kRefused only if another holds that
   // lock. Where there are no locks, it goes without.
   virtual Result<> lock(uint32_t vm, bool beside_a_reader) = 0;
-  // The storage may have dropped that lock, so the next lock() makes sure.
+  // The storage may have dropped that lock, so the next lock() makes sure. A DomainStore that has
+  // noted no run also reads the domain's last name again.
   virtual void doubt() {}
   virtual void unlock() = 0;
   virtual bool is_open() const = 0;
@@ -69,9 +70,12 @@ class MarkStore {
   virtual Result<> write(const Mark& mark) = 0;
   // Makes a run that was just noted final: it outlasts a crash of this host.
   virtual Result<> flush() = 0;
+  // Follows the write that notes a run. `is_shared` if other VMs may write the image. It returns
+  // true if the VM has run under another name, whose copies end_former_name() then has to make
+  // stale. It tries that step's write and flush, and changes nothing of that name.
+  virtual Result<bool> note_run_under_this_name(bool /*is_shared*/) { return false; }
+  virtual Result<> end_former_name() { return {}; }
   // One that is no file can tell after probe() too, without the lock.
-  // Follows the write that notes a run. See DomainStore, which passes each other call on.
-  virtual Result<> note_run_under_this_name() { return {}; }
   virtual bool is_reserved(uint32_t vm) = 0;
   // Whether it could be locked and written.
   virtual Result<> check_is_sound() const = 0;

@@ -109,6 +109,10 @@ Result<> Fence::flush_at(Place& place) {
   return {};
 }
 
+Result<> Fence::end_former_name_at(Place& place) {
+  return std::exchange(place.has_former_name, false) ? place.file->end_former_name() : Result<>();
+}
+
 void Fence::note_if_run_is_owed(Place& place, bool is_noted) {
   place.owes_run = !is_noted && place.owes_flush;
   if (place.owes_run && place.file->is_file()) touch(place.file->path());  // For paused copies.
@@ -119,8 +123,13 @@ Result<> Fence::note_run_at(Place& place, Flush flush) const {
     place.entry.note_run(mark);
     if (place.is_lent) mark.note_loan(vm_);
   });
-  if (noted && domain_ != 0) noted = place.file->note_run_under_this_name();
+  if (noted && domain_ != 0) {
+    const Result<bool> is_renamed = place.file->note_run_under_this_name(place.is_shared);
+    place.has_former_name = is_renamed == true;
+    if (!is_renamed) noted = std::unexpected(is_renamed.error());
+  }
   if (noted && flush == Flush::kAtOnce) noted = flush_at(place);
+  if (noted && flush == Flush::kAtOnce) noted = end_former_name_at(place);
   note_if_run_is_owed(place, noted.has_value());
   // Locks that appear later are another QEMU's.
   if (image_locks_ == ImageLocks::kTheVmms && place.file->kind() == Kind::kImage &&

@@ -67,7 +67,7 @@ Result<bool> RbdMark::replace(const RbdRecord& record) {
   RbdStrings values = record.values();
   is_record_known_ = false;
   header_->call_at_close(
-      [keys = keys_](RbdHeader& header) { std::ignore = withdraw(header, keys); });
+      keys_.mark, [keys = keys_](RbdHeader& header) { std::ignore = withdraw(header, keys); });
   if (!PF_TRY(header_->replace(keys_, values_, values))) return false;
   values_ = std::move(values);
   record_ = record;

@@ -28,8 +28,9 @@ class RbdHeader {
   // Sets both keys at once if they have the values `before`, and returns whether they had.
   virtual Result<bool> replace(const RbdStrings& keys, const RbdStrings& before,
                                const RbdStrings& after) = 0;
-  // Has `step` called once just before the image is closed. It cancels the last such order.
-  virtual void call_at_close(std::function<void(RbdHeader&)> step) = 0;
+  // Has `step` called once just before the image is closed. It cancels the last such order for
+  // that key.
+  virtual void call_at_close(const std::string& key, std::function<void(RbdHeader&)> step) = 0;
 
   // Returns the ids of the clients that watch the header, and has own_client() watch it again if
   // Ceph has dropped that watch. It fails while that client is blocklisted.

@@ -33,10 +33,12 @@ class FakeHeader final : public RbdHeader {
 
   RbdClient own_client() const override { return {.id = id_, .address = {'@'}}; }
   uint64_t origin() const override { return image_.load().origin; }
-  void call_at_close(std::function<void(RbdHeader&)> step) override { at_close_.store(step); }
+  void call_at_close(const std::string& key, std::function<void(RbdHeader&)> step) override {
+    at_close_.with([&](auto& steps) { steps[key] = step; });
+  }
 
   void close() {
-    at_close_.load()(*this);
+    for (const auto& [_, step] : at_close_.load()) step(*this);
     image_.with([&](Image& it) { it.watchers.erase(id_); });
   }
 
@@ -85,7 +87,7 @@ class FakeHeader final : public RbdHeader {
  private:
   Synchronized<Image>& image_;
   uint64_t id_;
-  Synchronized<std::function<void(RbdHeader&)>> at_close_;
+  Synchronized<std::map<std::string, std::function<void(RbdHeader&)>>> at_close_;
 };
 
 std::span<const std::byte> bytes(std::string_view text) { return std::as_bytes(std::span(text)); }

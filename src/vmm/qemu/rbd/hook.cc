@@ -50,20 +50,20 @@ class LastNameInRbd final : public fence::LastName {
  public:
   LastNameInRbd(std::string path, uint64_t domain) : path_(std::move(path)), domain_(domain) {}
 
-  Lookup<fence::Home> find() override {
+  Lookup<fence::LastRun> find() override {
     const std::shared_ptr<RbdImage> image = PF_TRY(find_image(path_));
     const fence::RbdStrings values = PF_TRY(image->get(keys_));
-    const std::optional<uint32_t> key = fence::NameTable(values.mark).last_key_of(domain_);
-    if (!key) return std::nullopt;
-    return fence::Home{path_, *key};
+    const auto run = fence::NameTable(values.mark).last_run_of(domain_);
+    if (!run) return std::nullopt;
+    return fence::LastRun{{path_, run->key}, run->stamp};
   }
 
-  Result<> note_run(const fence::Home& own) override {
+  Result<> note_run(const fence::LastRun& run) override {
     const std::shared_ptr<RbdImage> image = PF_TRY(find_image(path_));
     for (;;) {
       const fence::RbdStrings before = PF_TRY(image->get(keys_));
       fence::NameTable table(before.mark);
-      table.note_run(domain_, own.key);
+      table.note_run(domain_, {run.home.key, run.stamp});
       if (PF_TRY(image->replace(keys_, before, {table.bytes(), before.clients}))) return {};
     }
   }

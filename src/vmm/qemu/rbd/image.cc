@@ -204,7 +204,7 @@ bool RbdImage::is_readable() const {
 
 void RbdImage::close() {
   std::scoped_lock lock(mutex_);
-  if (const auto step = std::exchange(at_close_, nullptr)) step(*this);
+  for (const auto& [_, step] : std::exchange(at_close_, {})) step(*this);
   stop_watching();
   if (own_cluster_ != nullptr) {
     library_->rados_ioctx_destroy(pool_);
@@ -213,9 +213,9 @@ void RbdImage::close() {
   pool_ = nullptr;
 }
 
-void RbdImage::call_at_close(std::function<void(RbdHeader&)> step) {
+void RbdImage::call_at_close(const std::string& key, std::function<void(RbdHeader&)> step) {
   std::scoped_lock lock(mutex_);
-  at_close_ = std::move(step);
+  at_close_[key] = std::move(step);
 }
 
 Result<RbdStrings> RbdImage::get(const RbdStrings& keys) {

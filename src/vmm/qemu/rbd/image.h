@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -37,7 +38,7 @@ class RbdImage final : public fence::RbdHeader {
   Result<fence::RbdStrings> get(const fence::RbdStrings& keys) override;
   Result<bool> replace(const fence::RbdStrings& keys, const fence::RbdStrings& before,
                        const fence::RbdStrings& after) override;
-  void call_at_close(std::function<void(RbdHeader&)> step) override;
+  void call_at_close(const std::string& key, std::function<void(RbdHeader&)> step) override;
   Result<std::set<uint64_t>> keep_watching() override;
   Result<Presence> call(uint64_t client) override;
   Result<Duration> blocklist(const fence::RbdClient& client) override;
@@ -67,7 +68,7 @@ class RbdImage final : public fence::RbdHeader {
   void* pool_;                   // Null once the image is closed.
   void* own_cluster_ = nullptr;  // See reconnect().
   uint64_t own_watch_ = 0;       // See keep_watching().
-  std::function<void(RbdHeader&)> at_close_;
+  std::map<std::string, std::function<void(RbdHeader&)>> at_close_;
 };
 
 }  // namespace pageferry::qemu

@@ -280,6 +280,11 @@ void RunFence::tell_of_trouble() {
   });
 }
 
+void RunFence::handle_arrival() {
+  find_disks();
+  Fence::handle_arrival();
+}
+
 Result<> RunFence::prepare_pause() {
   find_disks();
   PF_TRY(check_origin());
@@ -426,7 +431,7 @@ void RunFence::use_disks(const Result<Files>& files) {
   has_tables_ = files->have_tables;
   is_fragile_ = files->are_fragile;
   set_fragile(files->are_fragile || files->have_jobs);
-  set_disks(files->written, files->backing);
+  set_disks(files->written, files->backing, files->shared);
 }
 
 Result<RunFence::Files> RunFence::list_disks(Look look) {
@@ -436,6 +441,7 @@ Result<RunFence::Files> RunFence::list_disks(Look look) {
       std::ranges::transform(disk.files, disk.files.begin(), path_for_fence);
       files.written.push_back(disk.files.front());
       files.backing.insert(files.backing.end(), disk.files.begin() + 1, disk.files.end());
+      if (disk.is_shared) files.shared.push_back(disk.files.front());
       files.have_tables |= disk.has_tables;
     }
     std::ranges::move(PF_TRY(outside_disks()), std::back_inserter(files.written));

@@ -38,7 +38,9 @@ class RunFence final : public fence::Fence {
   void tell_through(Teller& teller) { teller_ = &teller; }
   // Tells the fence of the disks that the VM has now. It takes QEMU's big lock.
   void find_disks();
-  // Calls that, and then begin_pause().
+  // Calls that first, since a domain that is not attached has named no disks yet.
+  void handle_arrival();
+  // Calls find_disks(), and then begin_pause().
   Result<> prepare_pause();
   // As take(). If that fails the gate stays shut, so a `cont` is then refused without waiting
   // there.
@@ -74,7 +76,7 @@ class RunFence final : public fence::Fence {
   void follow_disks(Look look = Look::kAtAll);
 
   struct Files {
-    std::vector<std::string> written, backing;
+    std::vector<std::string> written, backing, shared;
     bool have_tables = false;
     bool are_fragile = false;
     bool have_jobs = false;  // Or exports.
