@@ -93,6 +93,16 @@ def test_but_a_full_mark_refuses_none_that_was_saved_without_it(rig, a, b):
     wait_until(lambda: "shares no mark" in why_no_fence(a, vm.name), "the VM to be called unfenced")
 
 
+@known_issue("only a move shows whether the hosts share the fence's storage")
+def test_a_vm_that_has_not_moved_is_listed_as_unfenced_if_its_directory_is_not_shared(rig, a):
+    (own := a.directory / "fence").mkdir()
+    a.wrapper = ["env", f"PAGEFERRY_FENCE={own}"]
+    (vm := rig.vm(SMALL)).boot(a)
+    why = why_no_fence(a, vm.name)
+    with the_known_issue():
+        assert why
+
+
 def test_a_boot_below_a_snapshot_counts_with_the_released_adapter(rig, a, disk, overlay, programs):
     with taken_from(rig, programs["released"]):
         old = rig.host("old")

@@ -9,6 +9,7 @@ from rig import RigError, wait_until
 from support.counting import Counting
 from support.fenced import loaded, refusal_of_a_boot, why_no_fence
 from support.fleets import happens
+from support.known import known_issue, the_known_issue
 from support.released import BOTH_WAYS, taken_from
 
 pytestmark = pytest.mark.heavy
@@ -117,6 +118,20 @@ def test_a_ceph_that_hangs_holds_up_neither_the_guest_nor_its_monitor(rig, a, ce
     ceph.osd.signal(signal.SIGCONT)
     vm.monitor.execute("cont")
     vm.await_counting()
+
+
+@known_issue("only the storage can tell a stopped guest whether the VM has run elsewhere")
+def test_a_stopped_guest_is_resumed_while_ceph_hangs(rig, a, ceph):
+    (vm := Counting(rig, a, QEMU, *ceph.drive("disk"))).await_counting()
+    vm.monitor.execute("stop")
+    before = vm.count()
+    ceph.osd.signal(signal.SIGSTOP)
+    vm.monitor.send("cont")
+    has_resumed = happens(lambda: vm.count() != before, 3)
+    ceph.osd.signal(signal.SIGCONT)
+    vm.await_counting()
+    with the_known_issue():
+        assert has_resumed
 
 
 def test_a_move_that_begins_while_ceph_hangs_leaves_the_guest_running(rig, a, b, ceph, rbd_qemu):

@@ -100,6 +100,19 @@ def test_an_entry_that_somebody_else_has_made_is_replaced_as_it_ends(rig, a, b, 
     wait_until(lambda: is_for_years(ceph.blocklist().get(address, 0)), "a new entry", every=0.5)
 
 
+@known_issue("only a QEMU that has the VM can replace an entry of the blocklist as it ends")
+def test_a_lost_host_stays_blocklisted_if_another_entry_ends_after_the_next_qemu(rig, a, b, ceph):
+    disk = ceph.drive(image := new_image(ceph, WITHOUT_EXCLUSIVE_LOCK))
+    lost = booted(rig, a, *disk)
+    (address,) = ceph.watchers(image)
+    lost.process.signal(signal.SIGSTOP)
+    ceph.run("ceph", "osd", "blocklist", "add", address, 3600)
+    (new := booted(rig, b, *disk)).process.signal(signal.SIGTERM)
+    assert new.process.wait() == 0
+    with the_known_issue():
+        assert is_for_years(ceph.blocklist()[address])
+
+
 def test_a_vm_whose_lost_host_cannot_be_blocklisted_is_listed_as_unfenced(rig, a, b, ceph):
     ceph.add_user("reader", mon="allow r", osd="allow rwx")
     disk = ceph.drive(image := new_image(ceph, WITHOUT_EXCLUSIVE_LOCK), user="reader")
@@ -169,15 +182,37 @@ def test_no_boot_writes_the_base_of_a_vm_that_has_a_snapshot(rig, a, b, ceph):
     there.await_counting()
 
 
-@known_issue("a base is reserved only if it has the VM's mark")
-def test_nor_one_that_the_vm_has_never_run_on(rig, a, b, ceph):
+def test_no_boot_writes_a_base_that_the_vm_has_never_run_on(rig, a, b, ceph):
+    def keys():
+        return ceph.run("rados", "-p", POOL, "listomapkeys", ceph.header_of(image))
+
     image, top = new_image(ceph), rig.directory / "top"
+    before = keys()
     subprocess.run(["qemu-img", "create", "-qf", "qcow2", top, "4M"], check=True)
     below = f"driver=rbd,pool={POOL},image={image},user={USER},conf={ceph.conf}".split(",")
     options = "format=qcow2,if=virtio,backing.driver=raw", *(f"backing.file.{o}" for o in below)
-    booted(rig, a, "-drive", ",".join([f"file={top}", *options]))
-    with the_known_issue():
-        assert "would run twice" in refusal_of_a_boot(rig, b, QEMU, *ceph.drive(image))
+    vm = booted(rig, a, "-drive", ",".join([f"file={top}", *options]))
+    wait_until(lambda: keys() != before, "the reservation")
+    assert "has it on an overlay above" in refusal_of_a_boot(rig, b, QEMU, *ceph.drive(image))
+    vm.await_counting()
+    vm.process.signal(signal.SIGTERM)
+    assert vm.process.wait() == 0 and keys() == before
+    booted(rig, b, *ceph.drive(image))
+
+
+def test_no_boot_in_silence_on_an_image_that_drive_mirror_has_left(rig, a, b, ceph):
+    disk = ceph.drive(new_image(ceph))
+    booted(rig, a, *disk)
+    vm = Counting(rig, b, QEMU, *disk, incoming=True)
+    move(a, b)
+    job = {"device": "virtio0", "target": str(rig.directory / "new"), "sync": "full"}
+    vm.monitor.execute("drive-mirror", job)
+    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
+    vm.monitor.execute("block-job-complete", {"device": "virtio0"})
+    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
+    wait_until(lambda: not list(a.directory.glob("*.moves/*")), "the notice to go")
+    b.kill()
+    assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *disk)
 
 
 def test_a_boot_that_is_refused_or_fails_leaves_no_lock(rig, a, b, ceph):

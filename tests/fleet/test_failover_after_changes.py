@@ -72,20 +72,38 @@ def test_no_boot_on_an_image_that_the_vm_has_left_since_its_departure(rig, a, b)
     assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
 
 
-@known_issue("an image that was out of reach as a mirror left it is not marked as left")
-def test_no_boot_on_an_image_that_could_not_be_marked_as_left(rig, a, b):
-    def has_given_up():
+def left_while_out_of_reach(rig, a, b):
+    """Returns the VM on `b`, its first image, and where that is meanwhile."""
+
+    def has_tried():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has ended.
-            names = Path(f"/proc/{vm.process.pid}/task").glob("*/comm")
-            return all(name.read_text() != "pf-left\n" for name in names)
+            threads = Path(f"/proc/{vm.process.pid}/task").iterdir()
+            writers = (one for one in threads if (one / "comm").read_text() == "pf-left\n")
+            return all("nanosleep" in (one / "wchan").read_text() for one in writers)
 
     Counting(rig, a, QEMU, *drive(first := image(rig))).await_counting()
     vm = moved(rig, a, b, first)
     os.rename(first, away := rig.directory / "away")  # As if its storage had failed.
     changed(rig, vm, mirror)
-    wait_until(has_given_up, "the try at the old image's mark")
+    wait_until(has_tried, "the try at the old image's mark")
+    return vm, first, away
+
+
+def test_no_boot_on_an_image_that_was_out_of_reach_as_the_vm_left_it(rig, a, b):
+    _, first, away = left_while_out_of_reach(rig, a, b)
+    in_use = os.getxattr(away, "user.pageferry.fence")
     os.rename(away, first)
+    wait_until(lambda: os.getxattr(first, "user.pageferry.fence") != in_use, "the old image's mark")
     b.kill()
+    assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
+
+
+@known_issue("only the QEMU that has left an image marks it as left")
+def test_no_boot_on_an_image_that_was_out_of_reach_until_the_vm_had_moved_on(rig, a, b):
+    _, first, away = left_while_out_of_reach(rig, a, b)
+    moved(rig, b, c := rig.host("c"), rig.directory / "new")
+    os.rename(away, first)
+    c.kill()
     with the_known_issue():
         assert "would run twice" in refusal_of_a_boot(rig, a, QEMU, *drive(first))
 

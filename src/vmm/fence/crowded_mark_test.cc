@@ -70,6 +70,30 @@ class CrowdedMarkTest : public testing::Test {
   uint64_t draws_ = 0;
 };
 
+TEST_F(CrowdedMarkTest, ASavedFileStaysStaleAfterAnyNumberOfTheVmmsOwnMigrations) {
+  Vmm owner = boot("db");
+  for (int stream = 0; stream < 100; ++stream) {
+    owner->handle_stop();
+    owner->note_stream(bytes(std::to_string(stream)), /*is_to_file=*/stream == 0);
+    owner = vmm("db");
+    ASSERT_EQ(refusal(owner->follow_stream(bytes(std::to_string(stream)))), "");
+    ASSERT_EQ(refusal(owner->start()), "");
+  }
+  owner.reset();
+  EXPECT_THAT(refusal(vmm("db")->follow_stream(bytes("0"))), HasSubstr("is stale"));
+}
+
+TEST_F(CrowdedMarkTest, ARunningVmThatWasCrowdedOutGetsItsEntryBackAtItsRenewal) {
+  Vmm running = boot("db");
+  auto has_entry = [&] {
+    return MarkFile(MarkFile::Kind::kImage, volume_).peek().latest(running->vm()) != nullptr;
+  };
+  boot_others(40);
+  ASSERT_FALSE(has_entry());
+  EXPECT_EQ(refusal(running->renew()), "");
+  EXPECT_TRUE(has_entry());
+}
+
 TEST_F(CrowdedMarkTest, AVmMovesAfterManyOthersHaveUsedItsVolume) {
   boot_others(40);
   Vmm source = boot("db");
@@ -123,7 +147,7 @@ TEST_F(CrowdedMarkTest, AnArrivalStaysStaleWhenAnotherVmDropsItsEntry) {
 TEST_F(CrowdedMarkTest, ASavedFileIsRefusedAfterAnyNumberOfMoves) {
   Vmm owner = boot("db");
   owner->handle_stop();
-  owner->note_stream(bytes("clock"));
+  owner->note_stream(bytes("clock"), /*is_to_file=*/true);
   owner = boot("db");
   for (int moves = 0; moves < 100; ++moves) {
     owner = receive("db", save(owner));

@@ -72,7 +72,10 @@ class Fence {
   void set_disks(const std::vector<std::string>& paths,
                  const std::vector<std::string>& backing = {},
                  const std::vector<std::string>& shared = {});
-  // set_disks() notes in the background that the VM has left an image. Call this before the VMM
+  // The VMM is about to close that image unasked, as at the end of a mirror. If the VM runs, it has
+  // left the image.
+  void handle_closing(const std::string& path);
+  // Both note in the background that the VM has left an image. Call this before the VMM
   // closes that image, or its manager takes it away.
   void await_notes_on_left_images(Instant deadline);
   // Whether no boot may so much as open the disks beside this copy. If so, it reserves them while
@@ -195,6 +198,7 @@ class Fence {
   struct Place {
     std::shared_ptr<MarkStore> file;
     OwnEntry entry;
+    std::shared_ptr<MarkStore> base_reservation;  // Of a backing image that is no file.
     std::optional<Mark> first_seen;  // Of a backing image, which need not name the copy.
     uint64_t identity = 0;
     std::optional<Mark> probed;  // Of an image, once those below it had been read.
@@ -257,6 +261,8 @@ class Fence {
   Result<> refuse_as_locked(const Place& place) const;
 
   std::shared_ptr<MarkStore> open_image(MarkStore::Kind kind, const std::string& path) const;
+  std::shared_ptr<MarkStore> open_base_reservation(const std::string& path) const;
+  void keep_base_reserved(Place& place, bool is_needed) const;
   Place& add_image(MarkStore::Kind kind, const std::string& path) PF_REQUIRES(mutex_);
   void use_common_lock(bool is_needed) PF_REQUIRES(mutex_);
   bool is_common_lock(const Place& place) const;

@@ -139,8 +139,7 @@ void Fence::note_stream(std::span<const std::byte> name, bool is_to_file) {
   std::ignore = at_each_place([&](Place& place) {
     return update(place, Purpose::kPause, [&](Mark& mark) {
       if (mark.find_fresh(vm_, digest) != nullptr) return;
-      mark.note(
-          vm_, {mark.draw_number(static_cast<uint32_t>(digest), place.entry.whole_lock()), digest});
+      mark.note_stream(vm_, digest, place.entry.whole_lock(), is_to_file);
       if (below && place.file->kind() == Kind::kImage) mark.note_below(vm_, digest, *below);
     });
   });

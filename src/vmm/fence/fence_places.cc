@@ -62,6 +62,24 @@ std::shared_ptr<MarkStore> Fence::open_image(Kind kind, const std::string& path)
   return open_file(kind, {path, vm_}, domain_);
 }
 
+// A domain's goes by its UUID, since a boot from an old definition may have another name.
+std::shared_ptr<MarkStore> Fence::open_base_reservation(const std::string& path) const {
+  const uint32_t key = domain_ != 0 ? static_cast<uint32_t>(domain_) : vm_;
+  return std::make_shared<BoundedStore>(open_other_(Kind::kBaseReservation, path, key), Patience());
+}
+
+// QEMU's own lock keeps a boot off a base only if that is a file.
+void Fence::keep_base_reserved(Place& place, bool is_needed) const {
+  if (!is_needed) {
+    place.file->end_reservation();
+    place.base_reservation.reset();
+    return;
+  }
+  if (!place.base_reservation) place.base_reservation = open_base_reservation(place.file->path());
+  place.file->reserve(vm_);
+  place.base_reservation->reserve(vm_);
+}
+
 // QEMU has locks of its own only on files.
 Fence::Place& Fence::add_image(Kind kind, const std::string& path) {
   std::shared_ptr<MarkStore> file = open_image(kind, path);
@@ -125,6 +143,17 @@ void Fence::set_disks(const std::vector<std::string>& paths,
       place.identity = place.file->identity();
   }
   if (own_file_ && image_locks_ == ImageLocks::kTheVmms) use_common_lock(paths.empty());
+}
+
+void Fence::handle_closing(const std::string& path) {
+  ScopedLock lock(mutex_);
+  auto is_stale = [](const Place& place) { return place.stale_on.has_value(); };
+  if (state_ != State::kRunning || std::ranges::any_of(places_, is_stale)) return;
+  for (const Place& place : places_) {
+    if (place.file->path() != path) continue;
+    notes_on_left_images_.push_back(
+        mark_as_left(open_image(Kind::kImage, path), vm_, place.last_seen));
+  }
 }
 
 void Fence::await_notes_on_left_images(Instant deadline) {
@@ -230,9 +259,8 @@ void Fence::unlock_unheld() {
                              return place.stale_on.has_value();
                            });
   for (Place& place : places_ | std::views::reverse) {
-    // QEMU's own lock keeps a boot off a base only if that is a file.
     if (place.file->kind() == Kind::kBackingImage && !place.file->is_file()) {
-      keeps_bases ? place.file->reserve(vm_) : place.file->end_reservation();
+      keep_base_reserved(place, keeps_bases);
       continue;
     }
     const bool needs_none = !(is_fragile || leaves) || place.file->kind() == Kind::kBackingImage ||

@@ -45,6 +45,7 @@ std::vector<std::shared_ptr<MarkStore>> Fence::stores_to_renew() {
   for (const Place& place : places_) {
     if (place.file->kind() == Kind::kOwnFile || !place.file->is_file())
       stores.push_back(place.file);
+    if (place.base_reservation) stores.push_back(place.base_reservation);
   }
   return stores;
 }

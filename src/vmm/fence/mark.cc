@@ -59,6 +59,11 @@ bool has_id(const Mark::Entry& entry) {
   return serial_of(entry) != 0 && (entry.copy.number & kIsRandom) == 0;
 }
 
+// Mark::note_stream() leaves the random bits of such a number empty.
+bool is_of_a_migration(const Mark::Entry& entry) {
+  return has_id(entry) || (serial_of(entry) != 0 && (entry.copy.number & kIdBits) == 0);
+}
+
 }  // namespace
 
 static_assert(std::has_unique_object_representations_v<Mark> && sizeof(Mark) == 776);
@@ -240,9 +245,10 @@ Mark::Need Mark::need_of(const Entry& entry, uint32_t writer) const {
     return std::count_if(entries_.data(), &entry,
                          [&](const Entry& one) { return one.vm == entry.vm && is_alike(one); });
   };
-  // A move's state is also refused by the time of a later save. A file from `virsh save` is not.
+  // A move's state is also refused by the time of a later save, and the stream of a migration is
+  // loaded at once or never. A file from `virsh save` has nothing but its entry.
   auto is_past_move = [this](const Entry& one) {
-    return is_past(one) && is_saved(one) && has_id(one);
+    return is_past(one) && is_saved(one) && is_of_a_migration(one);
   };
   if (is_past_move(entry) && count_newer(is_past_move) >= kPastMovesKept) return Need::kOldMove;
   auto is_alike = [&](const Entry& one) {
@@ -281,6 +287,10 @@ void Mark::note(uint32_t vm, Copy copy) {
   }
   std::shift_right(entries_.begin(), entries_.begin() + least_needed(vm) + 1, 1);
   entries_.front() = {.copy = copy, .vm = vm};
+}
+
+void Mark::note_stream(uint32_t vm, uint64_t digest, WholeLock whole_lock, bool is_to_file) {
+  note(vm, {draw_number(is_to_file ? static_cast<uint32_t>(digest) : 0, whole_lock), digest});
 }
 
 void Mark::note_loan(uint32_t vm) {

@@ -107,6 +107,8 @@ class Mark {
   // For an entry that is about to be added. The id of a move or an attempt takes the place of
   // `random`, unless it is 0.
   uint64_t draw_number(uint32_t random, WholeLock whole_lock, uint64_t id = 0) const;
+  // Adds a stream of the VMM's own. A full mark drops old ones that went to no file first.
+  void note_stream(uint32_t vm, uint64_t digest, WholeLock whole_lock, bool is_to_file);
   // Adds the copy, or gives one that is there its digest.
   void note(uint32_t vm, Copy copy);
   // Adds the VM's one entry for Copy::kLentLock, or makes it fresh again.

@@ -13,7 +13,12 @@ namespace pageferry::fence {
 // kFailed if that is not known.
 class MarkStore {
  public:
-  enum class Kind : uint8_t { kImage, kOwnFile, kBackingImage };  // The last is only looked at.
+  enum class Kind : uint8_t {
+    kImage,
+    kOwnFile,
+    kBackingImage,    // It is only looked at.
+    kBaseReservation  // On RBD. It has no mark, and is there only while a VMM has it reserved.
+  };
 
   MarkStore(Kind kind, std::string path) : kind_(kind), path_(std::move(path)) {}
   virtual ~MarkStore() = default;

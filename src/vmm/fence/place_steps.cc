@@ -229,9 +229,12 @@ Result<> Fence::check_none_reserved() const {
 // identities.
 Result<> Fence::check_writes_no_base() const {
   for (const Place& place : places_) {
-    if (place.file->kind() != Kind::kImage || place.identity == 0 ||
-        !place.file->is_reserved_as_base())
+    if (place.file->kind() != Kind::kImage || place.identity == 0 || place.file->is_file())
       continue;
+    const std::shared_ptr<MarkStore> overlays = open_base_reservation(place.file->path());
+    if (Result<> read = overlays->probe(); !read && read.error().kind == kFailed)
+      return fail("the fence of {} cannot be used: {}", name_, read.error().message);
+    if (!overlays->is_reserved_as_base() && !place.file->is_reserved_as_base()) continue;
     return fail(kRefused,
                 "{} would run twice: another VMM has it on an overlay above {}. Start it from its "
                 "present definition, or end that VMM first",

@@ -34,7 +34,8 @@ RbdMark::RbdMark(Kind kind, std::string path, uint32_t vm, FindHeader find,
                  Duration patience_for_lock)
     : MarkStore(kind, std::move(path)),
       vm_(vm),
-      keys_(RbdRecord::keys_of(vm)),
+      keys_(kind == Kind::kBaseReservation ? RbdRecord::keys_of_base_reservation(vm)
+                                           : RbdRecord::keys_of(vm)),
       find_(std::move(find)),
       patience_for_lock_(patience_for_lock) {}
 
@@ -43,8 +44,12 @@ uint64_t RbdMark::identity() const {
   return header ? (*header)->origin() + 2 * (*header)->own_client().id : 0;
 }
 
+bool RbdMark::may_reserve(const RbdRecord& record) const {
+  return kind() != Kind::kBackingImage || record.mark() != Mark();
+}
+
 RbdMark::Reservation RbdMark::own_reservation() const {
-  return kind() == Kind::kBackingImage ? Reservation::kOfTheBase : Reservation::kOfTheVm;
+  return is_of_a_base() ? Reservation::kOfTheBase : Reservation::kOfTheVm;
 }
 
 Result<> RbdMark::refresh() {
@@ -124,9 +129,16 @@ Result<> RbdMark::probe() {
 // Many QEMUs in turn may reserve a base, and one that is killed leaves its entry there. One that is
 // only cut off puts that back here.
 void RbdMark::renew_watch() {
-  const bool keeps_base = wants_reservation_ && kind() == Kind::kBackingImage;
+  const bool keeps_base = wants_reservation_ && is_of_a_base();
   watching_ = {};
-  if (!(wants_lock_ || wants_reservation_) || (keeps_base && record_.mark() == Mark())) return;
+  if (!(wants_lock_ || wants_reservation_) || !may_reserve(record_)) return;
+  // Thousands of VMs may watch a golden image, so they do not each list all of them.
+  auto is_own = [this](const RbdClient& one) { return one.id == own_.id; };
+  if (kind() == Kind::kBaseReservation &&
+      std::ranges::all_of(record_.reservers(Reservation::kOfTheBase), is_own)) {
+    std::ignore = change([&](RbdRecord& record) { record.reserve(own_, Reservation::kOfTheBase); });
+    return;
+  }
   const Result<std::set<uint64_t>> watchers = header_->keep_watching();
   if (!watchers) watching_ = std::unexpected(watchers.error());
   if (!watchers || !keeps_base) return;
@@ -141,7 +153,7 @@ void RbdMark::renew_watch() {
 
 Result<MarkStore::Look> RbdMark::look(uint32_t /*vm*/) {
   PF_TRY(refresh());
-  const bool is_held = kind() != Kind::kBackingImage && PF_TRY(is_held_by_another());
+  const bool is_held = !is_of_a_base() && PF_TRY(is_held_by_another());
   return Look{record_.mark(), is_held ? Holder::kAnotherVmm : Holder::kNobody, true};
 }
 
@@ -174,16 +186,15 @@ Result<> RbdMark::lock(uint32_t /*vm*/, bool /*beside_a_reader*/) {
 // the top image may still be letting go.
 void RbdMark::unlock() {
   wants_lock_ = is_locked_ = false;
-  if (kind() == Kind::kBackingImage) return;
+  if (is_of_a_base()) return;
   std::ignore = change([this](RbdRecord& record) { record.unlock(own_.id); });
 }
 
 void RbdMark::reserve(uint32_t /*vm*/) {
-  const bool is_base = kind() == Kind::kBackingImage;
-  if (std::exchange(wants_reservation_, true) && is_base) return;  // probe() keeps it up.
+  if (std::exchange(wants_reservation_, true) && is_of_a_base()) return;  // probe() keeps it up.
   if (find_().value_or(nullptr) != header_ && !refresh()) return;
   std::ignore = change([&](RbdRecord& record) {
-    if (!is_base || record.mark() != Mark()) record.reserve(own_, own_reservation());
+    if (may_reserve(record)) record.reserve(own_, own_reservation());
   });
 }
 

@@ -25,7 +25,8 @@ class RbdHeader {
   virtual uint64_t origin() const = 0;
 
   virtual Result<RbdStrings> get(const RbdStrings& keys) = 0;
-  // Sets both keys at once if they have the values `before`, and returns whether they had.
+  // Sets both keys at once if they have the values `before`, and returns whether they had. If both
+  // values are empty, it removes the keys.
   virtual Result<bool> replace(const RbdStrings& keys, const RbdStrings& before,
                                const RbdStrings& after) = 0;
   // Has `step` called once just before the image is closed. It cancels the last such order for
@@ -70,7 +71,8 @@ class RbdMark final : public MarkStore {
   Result<> lock(uint32_t vm, bool beside_a_reader) override;
   void unlock() override;
   bool is_open() const override { return is_locked_; }
-  // A backing image is reserved as the VM's base, and only if it has the VM's mark.
+  // A backing image is reserved as the VM's base, and only if it has the VM's mark. That is what
+  // the adapter of fa98b1fa heeds. A store of the kind kBaseReservation reserves any base.
   void reserve(uint32_t vm) override;
   void end_reservation() override;
   Result<Mark> read() override;
@@ -86,6 +88,8 @@ class RbdMark final : public MarkStore {
  private:
   using Reservation = RbdRecord::Reservation;
 
+  bool is_of_a_base() const { return kind() != Kind::kImage; }
+  bool may_reserve(const RbdRecord& record) const;
   Reservation own_reservation() const;
   Result<> refresh();
   Result<> fetch();

@@ -98,12 +98,12 @@ class RbdMarkTest : public testing::Test {
  protected:
   using Vmm = std::unique_ptr<Fence>;
 
-  Vmm vmm(const std::string& name = "db") {
+  Vmm vmm(const std::string& name = "db", uint64_t domain = 0) {
     auto open = [header = std::make_shared<FakeHeader>(image_, ++clients_)](
                     MarkStore::Kind kind, const std::string& path, uint32_t vm) {
       return std::make_unique<RbdMark>(kind, path, vm, [header] { return header; }, 0s);
     };
-    auto fence = std::make_unique<Fence>(name, 0, Fence::ImageLocks::kTheVmms, "", open);
+    auto fence = std::make_unique<Fence>(name, 0, Fence::ImageLocks::kTheVmms, "", open, domain);
     fence->set_disks({"rbd:vms/disk"});
     return fence;
   }
@@ -275,6 +275,25 @@ TEST_F(RbdMarkTest, TheBaseOfARunningVmRefusesOnlyABootThatWouldWriteIt) {
   EXPECT_THAT(refusal(on_the_base->take_to_open()), HasSubstr("on an overlay above rbd:vms/disk"));
   on_the_base->set_disks({}, {"rbd:vms/disk"});
   EXPECT_EQ(refusal(on_the_base->start()), "");
+  EXPECT_EQ(refusal(running->renew()), "");
+}
+
+TEST_F(RbdMarkTest, ABaseWithoutAMarkIsReservedForADomainUnderAnyName) {
+  Vmm running = vmm("db", /*domain=*/5);
+  running->set_disks({}, {"rbd:vms/disk"});
+  ASSERT_EQ(refusal(running->start()), "");
+  ASSERT_EQ(refusal(running->renew()), "");
+  EXPECT_THAT(refusal(vmm("renamed", 5)->take_to_open()), HasSubstr("on an overlay above"));
+  EXPECT_EQ(refusal(vmm("namesake", 7)->take_to_open()), "");
+  cut_off(1);
+  EXPECT_EQ(refusal(vmm("db", 5)->take_to_open()), "");
+}
+
+TEST_F(RbdMarkTest, AVmRunsAboveABaseThatItMayOnlyRead) {
+  image_.with([](Image& it) { it.write_error = Error{Error::Kind::kInvalid, "it may not"}; });
+  Vmm running = vmm();
+  running->set_disks({}, {"rbd:vms/disk"});
+  EXPECT_EQ(refusal(running->start()), "");
   EXPECT_EQ(refusal(running->renew()), "");
 }
 

@@ -30,6 +30,10 @@ RbdStrings RbdRecord::keys_of(uint32_t vm) {
   return {fmt::format("pageferry.fence.{:08x}", vm), fmt::format("pageferry.clients.{:08x}", vm)};
 }
 
+RbdStrings RbdRecord::keys_of_base_reservation(uint32_t vm) {
+  return {fmt::format("pageferry.base.{:08x}", vm), fmt::format("pageferry.overlays.{:08x}", vm)};
+}
+
 RbdRecord::RbdRecord(const RbdStrings& values, uint64_t origin) : origin_(origin) {
   static_assert(sizeof(Head) == 912 && sizeof(Entry) == 136);
   std::string_view head = values.mark, list = values.clients;
@@ -55,6 +59,7 @@ RbdRecord::RbdRecord(const RbdStrings& values, uint64_t origin) : origin_(origin
 
 RbdStrings RbdRecord::values() const {
   RbdStrings values;
+  if (head_ == Head() && entries_.empty()) return values;
   append(values.mark, head_);
   if (!entries_.empty()) append(values.clients, origin_);
   for (const Entry& entry : entries_) append(values.clients, entry);

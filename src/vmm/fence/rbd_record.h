@@ -32,11 +32,14 @@ struct RbdStrings {
 class RbdRecord {
  public:
   static RbdStrings keys_of(uint32_t vm);
+  // Of a record that only lists the clients which have the image as the VM's base.
+  static RbdStrings keys_of_base_reservation(uint32_t vm);
 
   RbdRecord() = default;
   // `origin` stands for the cluster, the pool and the image that the values were read from. Clients
   // that were listed in another image have come with a copy of the header, and are left out.
   RbdRecord(const RbdStrings& values, uint64_t origin);
+  // Both are empty if it records nothing.
   RbdStrings values() const;
 
   const Mark& mark() const { return head_.mark; }

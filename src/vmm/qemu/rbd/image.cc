@@ -99,6 +99,7 @@ struct RbdImage::Library {
   PF_FUNCTION(rados_watch_flush);
   PF_FUNCTION(rados_write_op_assert_exists);
   PF_FUNCTION(rados_write_op_omap_cmp);
+  PF_FUNCTION(rados_write_op_omap_rm_keys);
   PF_FUNCTION(rados_write_op_omap_set);
   PF_FUNCTION(rados_write_op_operate);
   PF_FUNCTION(rbd_get_block_name_prefix);
@@ -258,7 +259,11 @@ Result<bool> RbdImage::replace(const RbdStrings& keys, const RbdStrings& before,
       ceph.rados_write_op_omap_cmp(write, (keys.*part).c_str(), LIBRADOS_CMPXATTR_OP_EQ,
                                    (before.*part).data(), (before.*part).size(), nullptr);
     }
-    ceph.rados_write_op_omap_set(write, names.data(), values.data(), sizes.data(), names.size());
+    if (after == RbdStrings()) {
+      ceph.rados_write_op_omap_rm_keys(write, names.data(), names.size());
+    } else {
+      ceph.rados_write_op_omap_set(write, names.data(), values.data(), sizes.data(), names.size());
+    }
     const int status = ceph.rados_write_op_operate(write, pool, header_.c_str(), nullptr,
                                                    LIBRADOS_OPERATION_FULL_TRY);
     ceph.rados_release_write_op(write);
