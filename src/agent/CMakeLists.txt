@@ -87,6 +87,8 @@ pageferry_library(agent
     arrivals.cc
     authenticator.cc
     boot_guard/boots.cc
+    boot_guard/departure_by_qemu.cc
+    boot_guard/libvirt_peers.cc
     boot_guard/qemu_departures.cc
     boot_guard/question_form.cc
     boot_guard/whereabouts.cc
@@ -138,6 +140,7 @@ pageferry_test(agent
     migration/fillers_test.cc
     migration/ledger_file_test.cc
     migration/steering_test.cc
+    boot_guard/libvirt_peers_test.cc
     boot_guard/question_form_test.cc
     dry_run/capped_course_test.cc
     dry_run/inquiry_test.cc

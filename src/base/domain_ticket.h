@@ -27,14 +27,16 @@ constexpr bool is_uuid(std::string_view text) {
 struct DomainId {
   std::string_view vm;
   uint64_t ticket = 0;
+  // Set if it is known that the ticket comes from the UUID, though the name may look like one.
+  bool goes_by_name = false;
 
   // Whether both have one UUID, whatever they were called.
   constexpr bool is_same_domain(const DomainId& other) const {
     if (ticket == 0 || other.ticket == 0) return false;
     // Two domains that go by their UUIDs have equal tickets if they have one name.
-    const bool are_uuids = is_uuid(vm) && is_uuid(other.vm);
+    const bool are_uuids = !goes_by_name && !other.goes_by_name && is_uuid(vm) && is_uuid(other.vm);
     auto has_uuid_of = [](const DomainId& id, const DomainId& named) {
-      return is_uuid(named.vm) && id.ticket == domain_ticket(named.vm);
+      return !named.goes_by_name && is_uuid(named.vm) && id.ticket == domain_ticket(named.vm);
     };
     return (are_uuids ? vm == other.vm : ticket == other.ticket) || has_uuid_of(*this, other) ||
            has_uuid_of(other, *this);

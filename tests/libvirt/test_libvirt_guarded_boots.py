@@ -1,7 +1,6 @@
 """A host does not start a domain that has left it and may run elsewhere, however the domain went,
 whatever it is called now, and whatever cannot be read."""
 
-import contextlib
 import os
 import re
 import shutil
@@ -11,7 +10,6 @@ import pytest
 import support.libvirt.libvirt_11
 from libvirt import Cloud, Move, VirshError
 from rig import wait_until
-from support.known import known_issue, the_known_issue
 from support.libvirt.bare_domain import (
     PRIVATE,
     BareDomain,
@@ -21,6 +19,7 @@ from support.libvirt.bare_domain import (
     record_of,
 )
 from support.libvirt.kinds import VHOST_USER, serve_a_disk
+from support.libvirt.second_attempt import hooked
 
 pytestmark = pytest.mark.heavy
 cloud = support.libvirt.libvirt_11.cloud
@@ -81,18 +80,17 @@ def test_namesakes_that_go_by_their_uuids_are_two_domains(rig):
     BareDomain(cloud, disk="", name="web server").start(alpha)
 
 
-@known_issue("a name that looks like a UUID is taken for the domain's UUID")
 def test_a_departure_counts_after_a_rename_between_names_that_look_like_uuids(rig):
-    first, second = (f"00000000-0000-4000-8000-00000000000{digit}" for digit in (1, 2))
+    first, second, third = (f"00000000-0000-4000-8000-00000000000{digit}" for digit in (1, 2, 3))
     domain, alpha, beta = unfenced(Cloud(rig), name=first)
     domain.move(alpha, beta).by_pageferry()
     wait_until(lambda: not alpha.virsh("list", "--name"), "the source's QEMU to end")
-    domain.assert_is_refused(alpha, RUNS_THERE)
-    with contextlib.suppress(VirshError):
-        domain.start(alpha, name=second)
-    assert beta.virsh("domstate", first) == "running"
-    with the_known_issue():
-        assert not alpha.virsh("list", "--name", "--state-running")
+    domain.assert_is_refused(alpha, RUNS_THERE, name=second)
+    beta.virsh("destroy", first)
+    domain.start(beta, name=third)
+    domain.assert_is_refused(alpha, RUNS_THERE, name=second)
+    beta.virsh("destroy", third)
+    domain.start(alpha, name=second)
 
 
 def test_a_record_that_qemu_cannot_read_is_left_to_the_agent(rig):
@@ -141,21 +139,48 @@ def test_a_departure_by_qemus_own_migration_counts(rig, flag):
     domain.start(alpha)
 
 
-@known_issue("no agent hears where such a migration takes the domain")
-@pytest.mark.parametrize("how", ["tunnelled", "while the agent is down"])
-def test_so_does_one_that_is(rig, how):
-    domain, alpha, beta = unfenced(Cloud(rig), backing=PRIVATE)
-    alpha.allow_cleartext_fallback(), beta.allow_cleartext_fallback()
-    if how == "tunnelled":
-        Move(domain, alpha, beta, "--p2p", "--tunnelled").succeed()
-    else:
-        alpha.agent.kill()
-        Move(domain, alpha, beta).succeed()
-        alpha.agent.start()
-    with contextlib.suppress(VirshError):
-        domain.start(alpha)
-    with the_known_issue():
-        assert not alpha.qemu("db1")
+TUNNELLED = "--p2p", "--tunnelled"
+
+
+def test_a_tunnelled_departure_counts_though_the_host_is_connected_to_another_libvirtd(rig):
+    other, alpha, beta = (cloud := Cloud(rig)).hosts("other", "alpha", "beta")
+    domain = BareDomain(cloud, network_disk(cloud), PRIVATE).start(alpha)
+    alpha.virsh("-c", other.uri, "list")
+    domain.move(alpha, beta, *TUNNELLED)
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    beta.virsh("destroy", "db1")
+    domain.start(alpha)
+
+
+@pytest.mark.parametrize("flags", [(), TUNNELLED], ids=["direct", "tunnelled"])
+def test_a_departure_counts_that_the_sources_agent_has_missed(rig, flags):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    domain = BareDomain(cloud, network_disk(cloud), PRIVATE).start(alpha)
+    fenced = BareDomain(cloud, file_disk(create_image(cloud.storage / "disk")), PRIVATE, "db 2")
+    fenced.start(alpha)
+    alpha.agent.kill()
+    for one in domain, fenced:
+        assert Move(one, alpha, beta, *flags).process.wait() == 0
+    domain.assert_is_refused(alpha, "start the agent first", name="renamed")
+    beta.virsh("destroy", fenced.name)
+    fenced.start(alpha)
+
+    alpha.agent.start()
+    domain.assert_is_refused(alpha, RUNS_THERE)
+    wait_until(lambda: "\nlead " in (record_of(alpha, str(fenced.fields["uuid"])) or ""), "a lead")
+    wait_until(lambda: not list(alpha.folder.glob("vmm.sock.left/~*")), "the notes to go")
+    beta.virsh("destroy", "db1")
+    domain.start(alpha)
+
+
+def test_a_missed_departure_to_a_host_without_an_agent_needs_no_word(rig):
+    alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")
+    domain = BareDomain(cloud, network_disk(cloud), PRIVATE).start(alpha)
+    alpha.agent.kill(), beta.agent.kill()
+    assert Move(domain, alpha, beta).process.wait() == 0
+    beta.virsh("destroy", "db1")
+    alpha.agent.start()
+    domain.start(alpha)
 
 
 @pytest.mark.parametrize("why", ["a fence", "no disk", "no agent there"])

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/boot_guard/departure_by_qemu.h"
 #include "agent/boot_guard/whereabouts.h"
 #include "vmm/boot_guard/move_notice.h"
 
@@ -40,6 +41,9 @@ Result<> Boots::check(const vmm::MayBoot& question, pid_t caller) {
 }
 
 bool Boots::needs_denial(const vmm::MayBoot& question) const {
+  if (question.is_unfenced &&
+      !host_.departures.find_unheard({question.name, question.ticket.value}).is_absent())
+    return true;
   const Lookup<Departures::Filed> left = host_.departures.find(question.name, question.ticket);
   if (!left.is_found()) return left.is_unknown();
   Departure departure = left->departure;
@@ -47,10 +51,23 @@ bool Boots::needs_denial(const vmm::MayBoot& question) const {
   return departure.needs_denial();
 }
 
+// Only libvirt can tell whether a name that looks like a UUID is the domain's name.
+DomainId Boots::identify(const vmm::MayBoot& question) {
+  DomainId domain{question.name, question.ticket.value};
+  if (!is_uuid(question.name)) return domain;
+  const Result<std::vector<Domains::Live>> all = domains_.live();
+  domain.goes_by_name = all && std::ranges::any_of(*all, [&](const Domains::Live& one) {
+                          return one.domain == question.name && one.ticket == question.ticket;
+                        });
+  return domain;
+}
+
 // A manager moves its VMs unseen too, so a refusal does not make the record firm. A QEMU that is
 // left to its fence asks again if that cannot tell, and the record stays for it.
 Result<> Boots::check_managed(const vmm::MayBoot& question) {
-  const auto left = PF_TRY(host_.departures.find(question.name, question.ticket).known());
+  const DomainId domain = identify(question);
+  PF_TRY(departure_by_qemu::record_if_unheard(host_, domain));
+  const auto left = PF_TRY(host_.departures.find(domain).known());
   if (!left) return {};
   if (PF_TRY(whereabouts::check_departure(host_, left->as_booted(question.is_unfenced),
                                           left->departure)) == boot_rule::Admission::kCleared)

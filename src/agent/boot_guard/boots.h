@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/libvirt/domains.h"
 #include "agent/roster.h"
 #include "vmm/boot_guard/own_host.h"
 
@@ -25,6 +26,7 @@ class Boots {
   Result<> forget_departure(const std::string& vm);
 
  private:
+  DomainId identify(const vmm::MayBoot& question);
   bool is_open(const std::string& vm, const std::string& move);
   // Returns the record of the VM's departure, if it has one that need not keep this boot away.
   Result<std::optional<vmm::Departure>> look(const vmm::Boot& boot, pid_t caller);
@@ -35,6 +37,7 @@ class Boots {
 
   Host& host_;
   Roster& roster_;
+  Domains domains_{host_.config.libvirt.run_dir};
 };
 
 }  // namespace pageferry

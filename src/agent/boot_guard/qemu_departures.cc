@@ -3,17 +3,24 @@
 #include <algorithm>
 #include <utility>
 
-#include "agent/boot_guard/question_form.h"
-#include "agent/dry_run/agreement.h"
+#include "agent/boot_guard/departure_by_qemu.h"
+#include "agent/boot_guard/libvirt_peers.h"
 #include "agent/observing/status.h"
 #include "daemon/log.h"
-#include "net/endpoint.h"
+#include "os/side_by_side.h"
 #include "os/wall_clock.h"
 
 namespace pageferry {
 namespace {
 
 using Stage = vmm::Attempt::Stage;
+
+constexpr Duration kBetweenLooksForNotes = 2s;
+
+void warn_unless(const Result<>& noted, const std::string& vm) {
+  if (!noted)
+    log::warn("cannot note where the VM is", {{"vm", vm}, {"error", noted.error().message}});
+}
 
 std::string move_of(const vmm::Attempt& attempt) { return to_string(MigrationId{attempt.id}); }
 
@@ -41,7 +48,7 @@ void QemuDepartures::follow(const std::string& vm) {
     }
     const Result<std::vector<Domains::Live>> all = domains_.live();
     if (!all) {
-      log::warn("cannot note where the VM is", {{"vm", vm}, {"error", all.error().message}});
+      warn_unless(std::unexpected(all.error()), vm);
     } else if (auto own = std::ranges::find(*all, vm, &Domains::Live::vm); own != all->end()) {
       update(*facts, *own);
     }
@@ -50,38 +57,39 @@ void QemuDepartures::follow(const std::string& vm) {
 
 // A restarted agent hears of old attempts again, so each step goes by the record's time.
 void QemuDepartures::update(const vmm::Facts& facts, const Domains::Live& domain) {
-  const Lookup<Departures::Filed> record = host_.departures.find(domain.vm, domain.ticket);
+  const DomainId id{domain.vm, domain.ticket.value, domain.vm == domain.domain};
+  warn_unless(departure_by_qemu::record_if_unheard(host_, id), domain.vm);
+  const Lookup<Departures::Filed> record = host_.departures.find(id);
   const auto left_unix_ms =
       static_cast<int64_t>(record.is_found() ? record->departure.began_unix_ms : 0);
   const vmm::Attempt* last = facts.attempts.empty() ? nullptr : &facts.attempts.back();
-  if (last != nullptr && last->is_qemus && !last->destination.empty() &&
-      !has_left_it_here(*last, facts) &&
+  if (last != nullptr && last->is_qemus && !has_left_it_here(*last, facts) &&
       std::min(last->started_unix_ms, unix_ms()) > left_unix_ms) {
-    if (!record.is_found() || record->departure.move != move_of(*last))
-      note_departure(*last, domain);
+    if (record.is_found() && record->departure.move == move_of(*last)) return;
+    const vmm::Departure departure{.move = move_of(*last),
+                                   .ticket = domain.ticket,
+                                   .began_unix_ms = static_cast<uint64_t>(last->started_unix_ms)};
+    const std::vector<std::string> addresses =
+        last->destination.empty() ? find_libvirt_peers() : std::vector{last->destination};
+    warn_unless(departure_by_qemu::record(host_, domain.vm, departure, addresses), domain.vm);
   } else if (record.is_found() && facts.stopped_unix_ms == 0 &&
              domains_.has_started_since(domain, left_unix_ms)) {
-    host_.departures.note_unseen_return(domain.vm, domain.ticket);
+    host_.departures.note_unseen_return(vmm::departure_record::vm_of(record->entry),
+                                        record->departure.ticket);
   }
 }
 
-// Whether the domain has a fence is left to the boot, which can look. A destination where no agent
-// answers may have none, and would then refuse that boot for ever. So it is only a lead.
-void QemuDepartures::note_departure(const vmm::Attempt& attempt, const Domains::Live& domain) {
-  using enum vmm::Departure::Refuses;
-  const Result<std::string> peer = find_agent_at(
-      host_, question_form::question_by_nobody(domain.vm, domain.ticket), attempt.destination);
-  const Result<> noted = host_.departures.note(
-      domain.vm,
-      {.move = move_of(attempt),
-       .peer = peer ? *peer : attempt.destination,
-       .address = join_host_port(attempt.destination, host_.config.link.urgent_port),
-       .refuses = peer ? kUnlessFenced : kIfItRuns,
-       .ticket = domain.ticket,
-       .began_unix_ms = static_cast<uint64_t>(std::min(attempt.started_unix_ms, unix_ms()))},
-      /*is_picked_up=*/false);
-  if (!noted)
-    log::warn("cannot note where the VM is", {{"vm", domain.vm}, {"error", noted.error().message}});
+// Nothing tells of a new note. A boot does not wait for this, but another host's question does.
+void QemuDepartures::keep_recording_unheard(const std::stop_token& stop) {
+  EventFd bell;
+  const std::stop_callback wake(stop, [&] { bell.ring(); });
+  for (; !stop.stop_requested(); bell.wait(now() + kBetweenLooksForNotes)) {
+    const Result<std::vector<vmm::UnheardDeparture>> notes = host_.departures.unheard();
+    if (!notes) continue;
+    run_side_by_side(notes->size(), [&](size_t index) {
+      warn_unless(departure_by_qemu::record(host_, (*notes)[index]), (*notes)[index].vm);
+    });
+  }
 }
 
 }  // namespace pageferry

@@ -121,12 +121,15 @@ Result<bool> has_unlisted_qemu(Host& host, Domains& domains, const wire::Hello& 
   return std::ranges::any_of(PF_TRY(domains.live()), [&](const Domains::Live& domain) {
     const bool is_listed = domain.vm == asked.vm && domain.ticket == question.ticket &&
                            std::ranges::count(attached, domain.qemu, &v1::Vm::pid) > 0;
-    return !is_listed && asked.is_same_domain({domain.vm, domain.ticket.value});
+    return !is_listed &&
+           asked.is_same_domain({domain.vm, domain.ticket.value, domain.vm == domain.domain});
   });
 }
 
 // A VM without a manager goes by its name alone.
 Lookup<Departures::Filed> find_record(const Host& host, const std::string& vm, Ticket ticket) {
+  if (PF_TRY(host.departures.find_unheard({vm, ticket.value}).known()))
+    return fail("it has yet to find out where QEMU's own migration has taken it");
   if (ticket != Ticket{}) return host.departures.find(vm, ticket);
   const std::optional<Departure> left = PF_TRY(host.departures.find(vm).known());
   if (!left) return std::nullopt;

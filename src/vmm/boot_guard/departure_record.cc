@@ -5,9 +5,9 @@
 
 #include <charconv>
 
-#include "base/domain_ticket.h"
 #include "os/fd.h"
 #include "os/link_store.h"
+#include "vmm/boot_guard/unheard_departure.h"
 #include "vmm/socket.h"
 
 namespace pageferry::vmm::departure_record {
@@ -48,13 +48,16 @@ Lookup<Departure> read(const fs::path& folder, const std::string& entry) {
   return Departure::parse(*text);
 }
 
-Lookup<Filed> find(const fs::path& folder, const std::string& vm, Ticket ticket) {
+Lookup<Filed> find(const fs::path& folder, DomainId domain) {
+  const std::string vm(domain.vm);
+  const Ticket ticket{domain.ticket};
   const std::optional<Departure> named = PF_TRY(read(folder, vm).known());
   if (named && named->ticket == ticket) return Filed{vm, *named};
   if (ticket == Ticket{}) return std::nullopt;
   for (const std::string& entry : PF_TRY(LinkStore(folder).names())) {
+    if (UnheardDeparture::is_entry(entry)) continue;
     const std::optional<Departure> other = PF_TRY(read(folder, entry).known());
-    if (other && DomainId{vm, ticket.value}.is_same_domain({vm_of(entry), other->ticket.value}))
+    if (other && domain.is_same_domain({vm_of(entry), other->ticket.value}))
       return Filed{entry, *other};
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/domain_ticket.h"
 #include "base/lookup.h"
 #include "vmm/boot_guard/rule/rule.h"
 #include "vmm/fence/own_entry.h"
@@ -30,7 +31,7 @@ struct Filed {
   }
 };
 // The record of that very VM. A domain's is found by its UUID, under any name.
-Lookup<Filed> find(const std::filesystem::path& folder, const std::string& vm, Ticket ticket);
+Lookup<Filed> find(const std::filesystem::path& folder, DomainId domain);
 
 fence::Move move_of(const Departure& departure);
 // The same for the record under that name beside that socket, or zeros if there is none.

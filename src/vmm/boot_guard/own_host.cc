@@ -4,6 +4,7 @@
 #include "os/reboot_notice.h"
 #include "os/wait.h"
 #include "vmm/boot_guard/move_notice.h"
+#include "vmm/boot_guard/unheard_departure.h"
 
 namespace pageferry::vmm {
 namespace {
@@ -43,7 +44,17 @@ Result<> look_before_calling(const Boot& boot) {
 }
 
 Lookup<departure_record::Filed> find_departure(const Boot& boot) {
-  return departure_record::find(departure_record::folder_beside(boot.socket), boot.vm, boot.ticket);
+  const std::filesystem::path folder = departure_record::folder_beside(boot.socket);
+  const DomainId domain{boot.vm, boot.ticket.value, boot.goes_by_name};
+  const Lookup<UnheardDeparture> note = UnheardDeparture::find(folder, domain);
+  if (note.is_found()) {
+    departure_record::Filed filed{note->vm, note->departure};
+    filed.departure.peer = "another host";
+    return filed;
+  }
+  Lookup<departure_record::Filed> filed = departure_record::find(folder, domain);
+  if (note.is_unknown() && !filed.is_unknown()) return std::unexpected(note.doubt());
+  return filed;
 }
 
 Result<> check_needs_no_agent(const Boot& boot) {

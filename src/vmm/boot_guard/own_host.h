@@ -24,6 +24,7 @@ struct Boot {
   bool may_have_begun = false;
   bool is_unfenced = false;
   Ticket ticket;
+  bool goes_by_name = false;  // As DomainId has it.
 
   // That type says what the fields mean.
   boot_rule::Boot for_rule() const { return {vm, vmm, may_have_begun, is_unfenced, ticket}; }
@@ -40,6 +41,7 @@ Result<> check_may_boot(const Boot& boot, const CountsWithoutHolder& counts);
 Result<> look_before_calling(const Boot& boot);
 // And this one afterwards. Without an agent's word, it also fails for a VM that has left.
 Result<> check_own_boot(const Boot& boot, bool was_admitted);
+// A note that no agent has made a record of yet counts as one.
 Lookup<departure_record::Filed> find_departure(const Boot& boot);
 // Fails if the VM has left, and only another host's answer can admit this boot.
 Result<> check_needs_no_agent(const Boot& boot);

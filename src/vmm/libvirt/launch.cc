@@ -34,7 +34,10 @@ Result<> exec_without_proxy(std::vector<std::string> command, std::string_view w
 }  // namespace
 
 vmm::Boot boot_of(const DomainCommand& domain) {
-  return {.socket = qemu::usual_vmm_socket(), .vm = domain.name, .ticket = {domain.ticket}};
+  return {.socket = qemu::usual_vmm_socket(),
+          .vm = domain.name,
+          .ticket = {domain.ticket},
+          .goes_by_name = domain.ticket == domain.hash_of_uuid};
 }
 
 Result<> check_has_not_left(const DomainCommand& domain) {

@@ -76,6 +76,14 @@ void Logbook::report_held_ending() {
 void Logbook::advance(Stage stage, std::string_view error) {
   if (!attempt_) return;
   vmm::Attempt& attempt = *attempt_;
+  // packaging/libvirt/hook reads both lines.
+  if (stage == Stage::kSent || stage == Stage::kPostcopy) {
+    domain_.log(fmt::format("QEMU's migration {:016x} of {} has sent the domain to {}", attempt.id,
+                            attempt.started_unix_ms,
+                            attempt.destination.empty() ? "?" : attempt.destination));
+  } else if (stage == Stage::kFailed && attempt.stage == Stage::kSent) {
+    domain_.log(fmt::format("QEMU's migration {:016x} has left the domain here", attempt.id));
+  }
   attempt.stage = stage;
   attempt.error = error.substr(0, Facts::kMostTextBytes);
   if (attempt.has_ended() && attempt.ended_unix_ms == 0) attempt.ended_unix_ms = unix_ms();

@@ -141,7 +141,15 @@ Result<> Departures::forget_unless_changed(const std::string& vm, const Slot& se
               "{} has just been moved or refused here, so it would run twice", vm);
 }
 
+Result<> Departures::forget(const vmm::UnheardDeparture& note) {
+  ScopedLock lock(mutex_);
+  return store(note.entry, std::nullopt);
+}
+
 Result<> Departures::forget_those_aside(const std::string& vm) {
+  for (const vmm::UnheardDeparture& note : PF_TRY(unheard())) {
+    if (note.vm == vm) PF_TRY(forget(note));
+  }
   for (const std::string& entry : PF_TRY(vms_in(links_.folder()))) {
     if (entry != vm && vmm::departure_record::vm_of(entry) == vm)
       PF_TRY(change(entry, [](Slot& record) { record.reset(); }));

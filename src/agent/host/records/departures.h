@@ -8,6 +8,7 @@
 #include "os/link_store.h"
 #include "os/wait.h"
 #include "vmm/boot_guard/departure_record.h"
+#include "vmm/boot_guard/unheard_departure.h"
 
 namespace pageferry {
 
@@ -29,9 +30,21 @@ class Departures {
     return vmm::departure_record::read(links_.folder(), entry);
   }
   // The record of that very VM, under any name.
-  Lookup<Filed> find(const std::string& vm, Ticket ticket) const {
-    return vmm::departure_record::find(links_.folder(), vm, ticket);
+  Lookup<Filed> find(DomainId domain) const {
+    return vmm::departure_record::find(links_.folder(), domain);
   }
+  Lookup<Filed> find(const std::string& vm, Ticket ticket) const {
+    return find(DomainId{vm, ticket.value});
+  }
+
+  // The notes that libvirt's hook has left in place of records.
+  Result<std::vector<vmm::UnheardDeparture>> unheard() const {
+    return vmm::UnheardDeparture::all_in(links_.folder());
+  }
+  Lookup<vmm::UnheardDeparture> find_unheard(DomainId domain) const {
+    return vmm::UnheardDeparture::find(links_.folder(), domain);
+  }
+  Result<> forget(const vmm::UnheardDeparture& note);
 
   // For a move that begins, or `is_picked_up`. The latter may be older than the record, and then
   // leaves it alone. A domain keeps one record, and that of another with its name is set aside.
@@ -59,7 +72,7 @@ class Departures {
   // For a boot that is being admitted. It fails if the record is no longer the one that was `seen`.
   Result<> forget_unless_changed(const std::string& vm, const std::optional<Departure>& seen);
 
-  // For an operator's word on that name: forgets the records that have been set aside.
+  // For an operator's word on that name: forgets the records that have been set aside, and notes.
   Result<> forget_those_aside(const std::string& vm);
 
   // Brings the disk up to date, and returns false if that has to be tried again.
