@@ -190,6 +190,7 @@ Result<std::shared_ptr<Migration>> Arrivals::begin_incoming(const wire::Hello& h
                 .ticket = hello.ticket};
   auto file = PF_TRY(LedgerFile::create(hello.vm.view(), hello.shapes, record));
   file->ledger().marks().whole_hole_bytes = hello.whole_hole_bytes;
+  file->ledger().note_never_ran(hello.never_ran);
   if (hello.after) follow_attempt(*hello.after, stores_.saved(hello.id), file->ledger());
   auto migration = std::make_shared<Incoming>(host_, std::move(file), std::string(hello.vm.view()),
                                               nullptr, Traits::parse(hello.traits));

@@ -34,7 +34,7 @@ inline constexpr uint64_t kUnmarkedStateOffset = 4024;  // This must never chang
 inline constexpr uint64_t kMoveOffset = 4016;  // This must never change.
 // At a destination, its attempt. At a source, one that has proof that it never ran the VM.
 inline constexpr uint64_t kAttemptOffset = 4008;  // Nor must this.
-// At a destination, an earlier attempt there that has such proof.
+// At a destination, an earlier attempt that has such proof.
 inline constexpr uint64_t kFormerAttemptOffset = 4000;  // Nor must this.
 // And when the source began the move, in milliseconds of this host's Unix time.
 inline constexpr uint64_t kBeganOffset = 3992;  // Nor must this.

@@ -141,7 +141,7 @@ def retry_after_a_death_at_the_mark(rig, a, b, to, is_booted=False):
         switch.unlink()
         a.wait(move, lambda now: now.waiting_for.startswith("retry or abandon"))
         if is_booted:
-            end(stopped(rig, rig.host("c"), QEMU, *options))
+            end(stopped(rig, rig.host("d"), QEMU, *options))
         second = Counting(rig, to, QEMU, *options, incoming=True)
         a.retry(move, None if to is b else to)
         now = a.wait(move, lambda now: now.outcome or "is stale" in second.log.read_text())
@@ -153,11 +153,9 @@ def test_nor_does_it_bar_a_retry_there(rig, a, b, is_booted):
     assert retry_after_a_death_at_the_mark(rig, a, b, b, is_booted) != is_booted
 
 
-@known_issue("only the host that was tried has the proof that the VM never ran there")
-def test_nor_one_on_another_host(rig, a, b):
-    completes = retry_after_a_death_at_the_mark(rig, a, b, rig.host("c"))
-    with the_known_issue():
-        assert completes
+@pytest.mark.parametrize("is_booted", [False, True])
+def test_a_death_at_the_mark_bars_no_retry_on_another_host(rig, a, b, is_booted):
+    assert retry_after_a_death_at_the_mark(rig, a, b, rig.host("c"), is_booted) != is_booted
 
 
 @known_issue("a host that loses power between its mark and the guest's start leaves no proof")

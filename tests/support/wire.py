@@ -52,7 +52,8 @@ class Hello(NamedTuple):
     domain: bytes | None = None  # These three come only with MOVE_KEY.
     move_key: bytes | None = None
     key_is_for_stream: bool | None = None
-    whole_hole_bytes: int = 0  # From version 11 on.
+    whole_hole_bytes: int = 0  # From version 11 on, like the next.
+    never_ran: int = 0
 
 
 class Reject(NamedTuple):
@@ -210,9 +211,10 @@ class _Items(NamedTuple):
 _TEXT = _Items(1)
 
 # In the order of their type numbers. A field is a struct code, or _Items.
+_HELLO_FROM_11 = "whole_hole_bytes", "never_ran"
 _FIELDS = {
     Hello: (*"HHQQQBB", _TEXT, _Items(16), *"BBQ", "16s", *"QB", _Items(8, "B"), _TEXT, "B")
-    + ("16s", "32s", "B", "Q"),
+    + ("16s", "32s", "B", "Q", "Q"),
     Reject: ("B", _TEXT, "B"),
     Status: ("B", "Q", _TEXT, "48s", "B", _Items(32, "B"), "H", _TEXT, *"BBBBqBBBBBBB")
     + (*"BBBB", _Items(8, "B"), "B", _Items(8, "B")),
@@ -256,7 +258,7 @@ def encode(frame, added=b""):
     """`added` stands for the fields of a later version."""
     body = b""
     for field, name, value in zip(_FIELDS[type(frame)], frame._fields, frame):
-        if value is None or (name == "whole_hole_bytes" and frame.version < 11):
+        if value is None or (name in _HELLO_FROM_11 and frame.version < 11):
             continue
         if isinstance(field, _Items):
             body += struct.pack("<" + field.count, len(value) // field.size) + value
@@ -273,7 +275,7 @@ def bytes_after(head):
 def _is_left_out(name, hello):
     if name in ("domain", "move_key", "key_is_for_stream"):
         return hello.purpose != Purpose.MOVE_KEY
-    return name == "whole_hole_bytes" and hello.version < 11
+    return name in _HELLO_FROM_11 and hello.version < 11
 
 
 def decode(raw):

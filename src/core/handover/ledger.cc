@@ -18,6 +18,10 @@ std::atomic_ref<uint64_t> word_at(std::span<std::byte> memory, uint64_t offset) 
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.data() + offset));
 }
 
+uint64_t offset_of_never_ran(Role role) {
+  return role == Role::kSource ? kAttemptOffset : kFormerAttemptOffset;
+}
+
 bool is_sound(const Record& record) {
   auto is_time = [](Instant time) { return time == kNever || is_plausible(time); };
   auto is_length = [&](Duration length) { return is_time(Instant(length)); };
@@ -83,8 +87,11 @@ int Ledger::version() { return version_in(kMagic); }
 void Ledger::mark_spent() const { word_at(memory(), kSpentOffset) = 1; }
 
 void Ledger::note_never_ran(AttemptId attempt) const {
-  word_at(memory(), record_.role == Role::kSource ? kAttemptOffset : kFormerAttemptOffset) =
-      attempt.value;
+  word_at(memory(), offset_of_never_ran(record_.role)) = attempt.value;
+}
+
+AttemptId Ledger::never_ran() const {
+  return {word_at(memory(), offset_of_never_ran(record_.role))};
 }
 
 void Ledger::note_age_of_move(Duration age, Instant now) const {

@@ -189,6 +189,8 @@ class Ledger : public BlockLedger {
   std::atomic_ref<ResumeNote> resume_note() const;
   // Tells the VMM's fence that a run which this attempt has marked did not happen.
   void note_never_ran(AttemptId attempt) const;
+  // What that was last told, or zero.
+  AttemptId never_ran() const;
   // Tells a destination's fence that a state which was saved since is not this move's.
   void note_age_of_move(Duration age, Instant now) const;
   // Which of a source's keepers counts, if any.
