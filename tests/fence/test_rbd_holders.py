@@ -200,21 +200,6 @@ def test_no_boot_writes_a_base_that_the_vm_has_never_run_on(rig, a, b, ceph):
     booted(rig, b, *ceph.drive(image))
 
 
-def test_no_boot_in_silence_on_an_image_that_drive_mirror_has_left(rig, a, b, ceph):
-    disk = ceph.drive(new_image(ceph))
-    booted(rig, a, *disk)
-    vm = Counting(rig, b, QEMU, *disk, incoming=True)
-    move(a, b)
-    job = {"device": "virtio0", "target": str(rig.directory / "new"), "sync": "full"}
-    vm.monitor.execute("drive-mirror", job)
-    wait_until(lambda: vm.monitor.execute("query-block-jobs")[0]["ready"], "the job")
-    vm.monitor.execute("block-job-complete", {"device": "virtio0"})
-    wait_until(lambda: not vm.monitor.execute("query-block-jobs"), "the pivot")
-    wait_until(lambda: not list(a.directory.glob("*.moves/*")), "the notice to go")
-    b.kill()
-    assert "has not ruled that out" in refusal_of_a_boot(rig, a, QEMU, *disk)
-
-
 def test_a_boot_that_is_refused_or_fails_leaves_no_lock(rig, a, b, ceph):
     """The paused VM, or the next boot, would otherwise wait for a lease to end."""
     disk, c = ceph.drive(image := new_image(ceph)), rig.host("c")

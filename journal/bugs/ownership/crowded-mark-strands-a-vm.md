@@ -18,6 +18,6 @@ An image had been writable in 30 VMs of other names, one after another. The next
 
 **The opposite fault,** found while reading for this one, and shown on b1b81e6d too. A source went on after QEMU's own migration, which made the arrival stale but added no entry. One write by another VM then dropped the arrival's entry from the full mark. Its holder found no later one, and ran. So a run that makes another copy stale now always adds an entry, in the write that it makes anyway.
 
-**What is left.** b1b81e6d's library still drops by its own rule when it writes. A VM that has been crowded out has no fence on that image until its next start or pause.
+**What is left.** b1b81e6d's library still drops by its own rule when it writes. A VM that runs gets its entry back at its next renewal, as `ARunningVmThatWasCrowdedOutGetsItsEntryBackAtItsRenewal` shows: a review had taken that for missing. A stopped one gets none, but any later entry of its VM makes it stale. It misses a run only if 30 other VMs push that run's entries out too, and the VM has no other disk and no fence directory.
 
 **Tests.** [crowded_mark_test.cc](../../../src/vmm/fence/crowded_mark_test.cc), whose last draws 2,400 steps for 1 to 40 VMs and checks every owner after each.

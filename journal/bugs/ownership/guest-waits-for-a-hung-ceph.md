@@ -10,4 +10,5 @@ Found by an independent test, which widened a known issue. libvirt 11 puts no `r
 
 **Test.** `test_a_guest_with_an_idle_volume_does_not_wait_for_ceph` in [test_rbd_holders.py](../../../tests/fence/test_rbd_holders.py).
 
-**What is left.** A `cont` after a plain `stop` needs the storage, and fails after 30 s. A host that cannot reach Ceph cannot tell whether the VM has run elsewhere meanwhile, and a stale copy must not resume. A `stop` in a move's pause waits for the step that is under way.
+**What is left.** A `cont` after a plain `stop` needs the storage, and fails after 30 s. A host that cannot reach Ceph cannot tell whether the VM has run elsewhere meanwhile, and a stale copy must not resume. To keep the lock during a stop would not help: it lapses after 30 s, and a Ceph that hangs for all looks just like a host that is cut off while another boots the VM. So no fix is possible that keeps promise 6. `test_a_stopped_guest_is_resumed_while_ceph_hangs` in [test_fence_on_rbd.py](../../../tests/fence/test_fence_on_rbd.py) is expected to fail.
+A `stop` in a move's pause waits for the step that is under way.

@@ -23,6 +23,15 @@ To give the file's own time to the rule above was weighed, and not built. The ma
 In unit tests, that refused the first of 100 saves and admitted the last. But it also refused two sound streams: a snapshot with memory from among those saves, and one that was saved without this mark, as for a block migration back onto an old image. A second range could spare the snapshots. Nothing spares the other, since the clock starts anew at each boot, and in postcopy that refusal would lose the VM.
 A whole cure needs a stream that says which mark has noted it. That takes a section of its own, which a QEMU without the adapter could not load.
 
-**What is left.** Such a file runs after about 20 later saves or migrations by QEMU itself, or after 30 moves by b1b81e6d's library.
+**The third fix.** The adapter can tell a save from a migration by QEMU itself under libvirt, whose stream is loaded at once or never. Such an entry now has no random bits in its number, and a full mark drops it as it does a move's. So only saves push a saved file out. Older adapters read the entry as before. `ASavedFileStaysStaleAfterAnyNumberOfTheVmmsOwnMigrations` shows it.
+
+| weighed for the saves, and not built | why |
+| --- | --- |
+| A tag in the lowest bits of the guest's clock, which says that a mark has noted the stream | A snapshot with memory is the same stream until the guest runs on. It would be tagged too, and refused once the mark is full |
+| A second attribute with the dropped saves | It only moves the limit, and takes a new store on files, on RBD and in the directory |
+| A filter of the dropped saves within the mark | Its false hits refuse sound snapshots |
+| The time of the save on the host's own disk, which would also cover [a fence that fails during the save](qemus-stream-makes-a-copy-fresh.md) | QEMU may not write there, the hook is not told the stream's name, and it helps only a restore on that host |
+
+**What is left.** Such a file runs after about 20 later saves, or migrations by QEMU itself under the adapter of fa98b1fa.
 
 **Tests.** `test_a_stale_state_is_refused_after_more_moves_than_the_mark_holds` and the one after it in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py). The last two of [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py), of which the second is expected to fail.

@@ -12,9 +12,9 @@ Known from a review. A domain left, another with its name and another UUID left 
 
 **A bug in that,** which its tester found. A domain whose name is no name for a VM goes by its UUID, and its ticket is a hash of that name. So two such namesakes had equal tickets, and the second was refused where the first had left. Their UUIDs now decide.
 
-**Still open,** as a later tester showed: that cure takes any name that looks like a UUID for the domain's UUID, and `is_same_domain` ignores equal tickets if both names do. A domain without a fence that has such a name, moves, and is renamed at its source to another such name then starts there, and runs twice. By reading, fa98b1fa follows no rename at all.
-No cure has been tried. The adapter could say whether the name or the ticket comes from the UUID. `test_a_departure_counts_after_a_rename_between_names_that_look_like_uuids` is marked as a known issue.
+**A second,** which a later tester found. That cure took any name that looks like a UUID for the domain's UUID, so a domain that was renamed from one such name to another started where it had left. One side of each comparison knows better: the emulator has the UUID, and the agent has libvirt's name of each QEMU. Equal tickets now decide if either side is known to go by its name.
+A record does not say which it is. So a host that the domain has only passed through, under another such name, does not send the question on. That takes two moves and two names that look like UUIDs.
 
 VMs without a manager have nothing but their name, and keep [that limit](host-has-no-lead.md).
 
-**Tests.** `test_the_record_of_a_departure_follows_the_uuid` and the one after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).
+**Tests.** `test_the_record_of_a_departure_follows_the_uuid` and the two after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).

@@ -1,6 +1,6 @@
 # A renamed domain got past the fence and the boot guard
 
-**Partly fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. Each is read once, outside the pause, and written at a domain's first run under a name. That falls into the pause if the source has fa98b1fa.
+**Fixed.** Cost: one more attribute on each image file, or omap key on RBD, and one more link in a fence directory. Each is read once, outside the pause, and written at a domain's first run under a name. That falls into the pause if the source has fa98b1fa.
 
 Found by an independent test. After `virsh migrate --dname`, the old definition started at the source on the same RBD image. After a plain move, `domrename` at the source did the same. Both hosts listed a fence.
 
@@ -19,12 +19,26 @@ Found by an independent test. After `virsh migrate --dname`, the old definition 
 The second also took the present name's lock, and gave a newcomer a key from its UUID. But the mark was still under the first name, so across releases a stalled QEMU was never paused, and one saved file was restored twice. A newcomer that started first collided with the renamed domain for good, and one that started later had no lock of its name.
 Each of those was a case that fa98b1fa handles. The mistake was to take anything away from the present name. The third fix only adds to what that release does, and is shorter.
 
-**What is left.** Each of these is as with fa98b1fa. A host of that release does not follow a rename. A QEMU reads the record only once, so a boot that waits with `-S` misses a later rename, and a domain that arrived paused under a new name misses a run under the old one. The table holds 32 domains. The third fix's tester showed the boot that waits, and `test_nor_is_one_resumed_that_was_started_paused` is expected to fail. To read the record at each start would cure it, for one more round trip in every pause on RBD.
+**The fourth fix,** for five finds of the third's testers. The first two were worse than fa98b1fa.
 
-It showed the paused arrival too, and a boot under the old name on the RBD base of a renamed domain, which is reserved only under a name that has run on it. Those two have no test yet.
+| find | cure | cost |
+| --- | --- | --- |
+| fa98b1fa's adapter writes no record. So a new domain that it ran under a renamed one's old name, on a disk that they share, was taken for the renamed one | That adapter does note the time of each boot in the mark, and a move notes none. On a shareable disk the record now keeps that time. If the mark has another, a VMM without records has come since, and the old name is not followed there | 4 bytes in each row, and one more write at a boot on a shareable disk |
+| With QEMU's own mover and `--dname`, a destination that was killed in a hung flush had already made the old name stale | The old name's mark is first written back as it is and flushed, on every disk. It is made stale last of all | One more write and flush in the pause of a rename |
+| A boot that waited with `-S` missed a later run under another name | A boot reads the record at each start. A destination does so only while the record has another name or none, so an ordinary pause has no more round trips | One read at a boot's `cont` |
+| A copy that had arrived paused under a new name missed a run under any other | It keeps the former name's mark as of its own entry, and is stale once that has gained a run or the record has changed | None |
+| A boot under the old name wrote the RBD base of a renamed domain | [A base is reserved by the UUID](boot-on-an-rbd-base.md) | See there |
 
-That tester also found one case that fa98b1fa handles. Its adapter writes no record, so a new domain that it runs under a renamed one's old name, on a disk that they share, is taken for the renamed one's old copy. The renamed domain is then refused, or makes the other's saved state stale. It takes a rename, a reused name, a shareable disk and a mixed cell, where the old bug took only a rename and ran a VM twice. So the fix stays.
+The test of the paused arrival found one more bug: a domain that is not attached had named no disks as it arrived, and so got no entry before its `cont`. It now names them.
 
-A later tester found a second. With QEMU's own mover and `--dname`, a destination that is killed while it flushes its mark has already made the old name stale, so the paused source refuses to resume. That has no test yet either.
+| not chosen | why |
+| --- | --- |
+| To write no record on a shareable disk | QEMU's own locks do not guard such a disk, so a rename would run a domain twice just there |
+| To go by the time on every disk | The domain itself, booted by fa98b1fa, would no longer be followed. On a disk that is not shared, whoever writes it is a rival |
+| To make the old name stale after the guest has started | It never strands the source. But a destination that dies in between has written the disk, and libvirt then resumes the source on it |
+| To list every name with a fresh copy in the record | A link in the directory has no lock and no compare-and-swap |
 
-**Tests.** `test_a_domain_on_rbd_is_not_started_under_its_former_name` in [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest` and `NameTable`.
+**What is left.** A host of fa98b1fa follows no rename. Once it has booted either domain under the old name, or received it by QEMU's own migration, a shareable disk follows none either: the bytes on the storage are the same for both domains. The domain's other disks and a fence directory still do. The table holds 32 domains.
+A destination that dies between its very last write and the guest's start still strands its source, exactly as it does without `--dname`. [No fix is possible](half-a-mark.md) for that.
+
+**Tests.** The first five of [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `test_the_record_of_a_departure_follows_the_uuid` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and the suites `RenamedDomainTest`, `ReusedNameTest` and `NameTable`.

@@ -35,7 +35,11 @@ The entry makes no copy stale. It only has the boot ask the other hosts, as a VM
 **The sixth.** The entry came up to 2 s after the job's end, by the image's path. By then libvirt had closed an RBD image. It may also have given a file back to root, though in four runs on a crowded machine the entry came first, which was not traced. And no domain's boot looked for it.
 Now `blockdev-del` lists the disks first, and waits up to 1 s for the entry, which goes to RBD through QEMU's open handle. A domain's boot [looks at its marks](unshared-fence-passes-for-one.md). The cost is that wait, under QEMU's big lock, if the old image's storage hangs. To close the image would then wait as well.
 
-**What is left.** Nothing can be written to storage that has failed. After `drive-mirror`, which libvirt does not use, the entry still comes up to 2 s late, and not at all on RBD.
+**The seventh.** The entry was tried once, and an image is often left because its storage has failed. A file is now tried every 2 s for as long as that QEMU lives, unless libvirt has taken it away. The try goes by the number of the VM's latest entry, and no longer by their count, since a new file may have that path by then.
+
+**A wrong guess.** That `drive-mirror`, which closes an RBD image without any command, lets a boot in there. A cure was built that wrote the entry in `rbd_close()`, and its test passed without it: `pageferry run` leaves no boot on RBD to the fence while a host is silent. The cure was taken out again.
+
+**What is left.** The QEMU that has left the image may end, or hand the VM on, before the storage is back. Then nothing that knows of the change can reach the image, and the boot cannot reach anything that knows: the image has the same bytes as after a host's death, where a failover must get in. The same holds for an RBD image whose cluster has failed. After `drive-mirror`, which libvirt does not use, a file's entry still comes up to 2 s late.
 A clock matters only if it is wrong by more than the time between the departure and the change of image. A record that b1b81e6d's agent wrote has no time, and keeps the third rule. An image that only b1b81e6d's library has marked since the departure has none either, and needs an operator's word.
 
 **Tests.** `test_a_vm_that_has_lost_its_fence_leaves_as_one_without` and the two after it, `test_no_boot_on_an_old_mark_below_the_mount_point` and `test_the_failover_of_a_vm_that_was_moved_while_stopped` in [test_departures.py](../../../tests/boot_guard/test_departures.py). [test_failover_after_changes.py](../../../tests/fleet/test_failover_after_changes.py), [test_libvirt_fence_follows.py](../../../tests/libvirt/test_libvirt_fence_follows.py), `LeftImageTest`, and `ABootFindsTheLastRunAfterAnyNumberOfMoves`.

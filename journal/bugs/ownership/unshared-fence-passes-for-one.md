@@ -23,6 +23,6 @@ At first it also refused a start at the source while the move was open there and
 
 It costs such a boot a second wait of 3 s, and the refusal comes after QEMU has opened the disks.
 
-**What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host.
+**What is left.** Before a VM's first move nothing can tell, and a move says nothing of a third host. No fix is possible on one host: a folder that it exports and one that it does not look the same from there, and the host that would boot the VM may not exist yet. `test_a_vm_that_has_not_moved_is_listed_as_unfenced_if_its_directory_is_not_shared` is expected to fail.
 
 **Test.** `test_but_a_full_mark_refuses_none_that_was_saved_without_it` in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `test_a_fence_that_the_hosts_do_not_share_admits_no_boot_in_silence` in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py).

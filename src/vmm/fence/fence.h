@@ -72,10 +72,7 @@ class Fence {
   void set_disks(const std::vector<std::string>& paths,
                  const std::vector<std::string>& backing = {},
                  const std::vector<std::string>& shared = {});
-  // The VMM is about to close that image unasked, as at the end of a mirror. If the VM runs, it has
-  // left the image.
-  void handle_closing(const std::string& path);
-  // Both note in the background that the VM has left an image. Call this before the VMM
+  // set_disks() notes in the background that the VM has left an image. Call this before the VMM
   // closes that image, or its manager takes it away.
   void await_notes_on_left_images(Instant deadline);
   // Whether no boot may so much as open the disks beside this copy. If so, it reserves them while

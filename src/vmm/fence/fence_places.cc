@@ -145,17 +145,6 @@ void Fence::set_disks(const std::vector<std::string>& paths,
   if (own_file_ && image_locks_ == ImageLocks::kTheVmms) use_common_lock(paths.empty());
 }
 
-void Fence::handle_closing(const std::string& path) {
-  ScopedLock lock(mutex_);
-  auto is_stale = [](const Place& place) { return place.stale_on.has_value(); };
-  if (state_ != State::kRunning || std::ranges::any_of(places_, is_stale)) return;
-  for (const Place& place : places_) {
-    if (place.file->path() != path) continue;
-    notes_on_left_images_.push_back(
-        mark_as_left(open_image(Kind::kImage, path), vm_, place.last_seen));
-  }
-}
-
 void Fence::await_notes_on_left_images(Instant deadline) {
   ScopedLock lock(mutex_);
   const std::vector<std::shared_future<void>> notes = std::exchange(notes_on_left_images_, {});

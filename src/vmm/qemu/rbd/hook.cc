@@ -31,7 +31,6 @@ Synchronized<OpenImages>& open_images() {
 }
 
 std::atomic<void (*)(const std::string&)> after_opening = nullptr;
-std::atomic<void (*)(const std::string&)> before_closing = nullptr;
 std::atomic<bool> has_closed = false;
 std::atomic<bool> has_run = false;
 
@@ -45,15 +44,6 @@ Result<std::shared_ptr<RbdImage>> find_image(const std::string& path) {
     }
     return fail(Error::Kind::kNotFound, "{} is a snapshot, or QEMU has closed it", path);
   });
-}
-
-void tell_if_last_handle(void* handle) {
-  auto* call = before_closing.load();
-  const OpenImages images = open_images().load();
-  const auto own = std::ranges::find(images, handle, &OpenImage::handle);
-  if (call == nullptr || own == images.end()) return;
-  auto has_its_path = [&](const OpenImage& one) { return one.image->path() == own->image->path(); };
-  if (std::ranges::count_if(images, has_its_path) == 1) call(own->image->path());
 }
 
 class LastNameInRbd final : public fence::LastName {
@@ -101,8 +91,6 @@ std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
 }
 
 void call_after_opening_rbd(void (*call)(const std::string& path)) { after_opening = call; }
-
-void call_before_closing_rbd(void (*call)(const std::string& path)) { before_closing = call; }
 
 bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain) {
   const Result<std::shared_ptr<RbdImage>> image = find_image(path);
@@ -159,7 +147,6 @@ extern "C" [[gnu::visibility("default")]] int rbd_close(void* handle) {
   static auto* const next = reinterpret_cast<decltype(&rbd_close)>(find_in_librbd("rbd_close"));
   {
     MemoryPatience patience;
-    tell_if_last_handle(handle);
     std::shared_ptr<RbdImage> image;
     open_images().with([&](OpenImages& all) {
       const auto found = std::ranges::find(all, handle, &OpenImage::handle);

@@ -19,9 +19,6 @@ std::unique_ptr<fence::MarkStore> open_rbd_store(fence::MarkStore::Kind kind,
 // Null ends that.
 void call_after_opening_rbd(void (*call)(const std::string& path));
 
-// From now on, `call` comes before QEMU closes its last handle of an image.
-void call_before_closing_rbd(void (*call)(const std::string& path));
-
 // Whether that image has the VM's mark, or may have it under this or another name. It waits for
 // Ceph.
 bool may_have_rbd_mark(const std::string& path, uint32_t vm, uint64_t domain);

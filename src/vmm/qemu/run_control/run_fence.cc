@@ -151,10 +151,6 @@ void RunFence::handle_machine_built() {
   call_after_opening_rbd(nullptr);
   streams_.install();
   installed = this;
-  call_before_closing_rbd([](const std::string& path) {
-    installed->handle_closing(path);
-    installed->await_notes_on_left_images(now() + kPatienceForLeftImage);
-  });
   ask_before_writes(
       [](ImageCommand command) {
         return catching([=] { return installed->admit_write(command); });
