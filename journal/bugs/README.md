@@ -3,16 +3,13 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (76), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (71).
+By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (96), [reporting](reporting/README.md) (78), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (71).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
 
-- [The guide to OpenStack changes nothing in a configuration from b1b81e6d](fleet/guide-edits-nothing-on-an-upgraded-host.md): open.
 - [A move whose other host has forgotten it holds a drain until `abandon`](fleet/record-waits-for-abandon.md): open.
-- [`adopt` does not name a domain with a user of its own, which then stops moving](libvirt/adopt-misses-a-domains-own-user.md): open.
 - [A disk command and the handover of a paused domain wait for each other](libvirt/snapshot-and-handover-wait-for-each-other.md): open.
-- [A domain that uses its video memory no longer moves](libvirt/video-memory-stops-a-move.md): open.
 - [Without a fence, an operator's false word runs a stale copy](ownership/false-word-is-believed.md): open.
 - [An operator's own command can order postcopy behind a manager's back](ownership/own-command-goes-behind-the-manager.md): open.
 - [A saved domain is refused on disks that were put back with it](ownership/restore-on-old-disks-is-refused.md): open.
@@ -29,29 +26,25 @@ By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [own
 - [A host kept its grant without end for an instance that was soft-deleted during the patch](fleet/grant-kept-for-a-soft-deleted-instance.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
 - [A port is bound back to the old host just after `mend-record` has run](fleet/port-rebound-after-the-repair.md): partly fixed.
-- [A silent destination passed for one that had the domain](fleet/silence-passed-for-a-completed-postcopy.md): partly fixed.
+- [An instance that was soft-deleted and restored during the patch was deleted for good](fleet/restore-during-the-patch.md): partly fixed.
 - [A safe domain "may have been lost" when libvirtd was not heard](fleet/unheard-libvirtd-makes-a-false-loss.md): partly fixed.
 - [A late order of postcopy reached the domain's next move](libvirt/late-order-reaches-the-next-move.md): partly fixed.
-- [A name with two addresses failed a move](libvirt/names-with-two-addresses-failed-a-move.md): partly fixed.
 - [A paused domain without a dirty log is refused](libvirt/paused-domain-needs-a-dirty-log.md): partly fixed.
 - [libvirt gives a shared image back to root if it has not ended the source itself](libvirt/shared-image-given-back-to-root.md): partly fixed.
 - [Over ssh, libvirt lost the reason for a refusal](libvirt/ssh-loses-the-reason.md): partly fixed.
 - [A thin domain swelled whenever QEMU read it](libvirt/thin-domain-swelled-when-qemu-read-it.md): partly fixed.
 - [The mark of another file refuses the only copy](ownership/another-files-mark-refuses.md): partly fixed.
 - [A boot on the image below a snapshot leaves the paused copy fresh](ownership/boot-below-a-snapshot.md): partly fixed.
-- [A boot on the RBD image below an overlay got in](ownership/boot-on-an-rbd-base.md): partly fixed.
 - [A resume that fails once lets a boot in, and the VM runs twice](ownership/failed-resume-lets-a-boot-in.md): partly fixed.
 - [A suspend, a plug or a move froze a guest while Ceph hung](ownership/guest-waits-for-a-hung-ceph.md): partly fixed.
 - [A destination that never ran marks one disk, and the only copy is refused](ownership/half-a-mark.md): partly fixed.
 - [A host boots a VM though another would have said that it runs](ownership/host-has-no-lead.md): partly fixed.
 - [A state that the mark no longer names runs](ownership/mark-forgets-a-state.md): partly fixed.
 - [A namesake's departure took the place of a domain's record](ownership/namesake-took-a-domains-record.md): partly fixed.
-- [A departure by QEMU's own migration left no record](ownership/qemus-departure-left-no-record.md): partly fixed.
 - [QEMU's own stream makes a stale copy fresh](ownership/qemus-stream-makes-a-copy-fresh.md): partly fixed.
 - [The records of departures missed what the last release had done](ownership/records-missed-the-last-releases-moves.md): partly fixed.
 - [A restarted destination lets its source resume before it has heard of a boot](ownership/refusal-came-before-a-vmm-attached.md): partly fixed.
 - [A boot that the fence refuses has already written the running VM's disk](ownership/refused-boot-writes-the-disk.md): partly fixed.
-- [A renamed domain got past the fence and the boot guard](ownership/renamed-domain-ran-twice.md): partly fixed.
 - [`retry` runs a stale copy where the VM was booted and shut down again](ownership/retry-missed-a-boot.md): partly fixed.
 - [A QEMU whose guest stands still has no fence](ownership/stopped-qemu-has-no-fence.md): partly fixed.
 - [A lock that the storage has dropped is never taken again](ownership/storage-drops-the-lock.md): partly fixed.
@@ -67,7 +60,7 @@ By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [own
 - [A VM was moved onto another volume of the same size](qemu/moved-onto-another-volume.md): partly fixed.
 - [A retry resumed a domain on an old copy of its disk](qemu/retry-resumed-on-an-old-copy.md): partly fixed.
 - [A base that was written by AIO or a mapping passed for touched](qemu/silent-write-passed-for-a-touch.md): partly fixed.
-- [A dry run promised a move that its deadline failed](reporting/dry-run-ignored-the-deadline.md): partly fixed.
+- [A domain was moved onto a vhost-user disk of another size](qemu/vhost-user-disk-was-not-compared.md): partly fixed.
 - [No alert fired for a lost VM whose source said `unknown`](reporting/no-alert-for-an-unknown-ending.md): partly fixed.
 - [An agent that starts without a move's record forgets its ending](reporting/start-without-a-record-forgets-an-ending.md): partly fixed.
 - [An order said "stays at the source" of a domain that moved or was lost](reporting/unanswered-libvirtd-meant-no.md): partly fixed.
@@ -85,4 +78,3 @@ By area: [fleet](fleet/README.md) (172), [libvirt](libvirt/README.md) (80), [own
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](transfer/several-sources-on-a-slowed-link.md): partly fixed.
-- [A thin VM took up to 512 times the room that it was admitted for](transfer/thin-vm-swelled-on-huge-tmpfs.md): partly fixed.

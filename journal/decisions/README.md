@@ -37,6 +37,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 
 ## Precopy, and when to switch over
 - [precopy-order](precopy-order.md): sampling where the guest writes, following a writer for one lap, and waiting for another VM's postcopy.
+- [coldest-first](coldest-first.md): counts of writes, and why precopy sends the coldest blocks first.
 - [read-ahead-and-heat](read-ahead-and-heat.md): reading ahead of faults, and leaving rewritten memory for postcopy. *Partly replaced.*
 - [short-passes](short-passes.md): precopy goes on until the rest can be sent while the VM is paused. *Partly replaced.*
 - [needless-storm](needless-storm.md): precopy watches its writers closely however large the VM is.
@@ -101,6 +102,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [qemu-gate](qemu-gate.md): a stray `cont` or reset cannot run a VM that belongs to the other host.
 - [stop-before-the-save](stop-before-the-save.md): the adapter stops the guest before QEMU's migration begins.
 - [comparing-disks](comparing-disks.md): how two hosts tell that they have the same disk.
+- [last-writes-identify-a-disk](last-writes-identify-a-disk.md): how the source learns of a disk's last writes without reading it.
 - [qemu-settings](qemu-settings.md): QEMU is left as it was found. Paused VMs and memory in a memfd can move.
 - [huge-tmpfs](huge-tmpfs.md): a VM gets its transparent huge pages back once it has arrived.
 - [blackout-steps](blackout-steps.md): how the blackout is split into the steps that it waited for, and how passes keep their reasons.

@@ -4,13 +4,12 @@
 
 | bug | state |
 | --- | --- |
-| [The guide to OpenStack changes nothing in a configuration from b1b81e6d](guide-edits-nothing-on-an-upgraded-host.md) | open |
 | [A move whose other host has forgotten it holds a drain until `abandon`](record-waits-for-abandon.md) | open |
 | [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](clocks-decided-which-moves-count.md) | partly fixed |
 | [A host kept its grant without end for an instance that was soft-deleted during the patch](grant-kept-for-a-soft-deleted-instance.md) | partly fixed |
 | [Old members of a restored etcd elect a second planner](old-etcd-members-elect-a-second-planner.md) | partly fixed |
 | [A port is bound back to the old host just after `mend-record` has run](port-rebound-after-the-repair.md) | partly fixed |
-| [A silent destination passed for one that had the domain](silence-passed-for-a-completed-postcopy.md) | partly fixed |
+| [An instance that was soft-deleted and restored during the patch was deleted for good](restore-during-the-patch.md) | partly fixed |
 | [A safe domain "may have been lost" when libvirtd was not heard](unheard-libvirtd-makes-a-false-loss.md) | partly fixed |
 | [A move lost its room when its source could not tell of it](a-move-loses-its-room.md) | fixed |
 | [Neither `rollout abort` nor `cordon` stopped the reboots](abort-does-not-stop-reboots.md) | fixed |
@@ -79,6 +78,7 @@
 | [A reboot was granted on a look at Nova that was a minute old](grant-on-an-old-look-at-nova.md) | fixed |
 | [A grant refused no start in the lab's OpenStack](grant-refused-nothing-in-the-lab.md) | fixed |
 | [A host was granted a reboot and listed as draining](granted-host-listed-as-draining.md) | fixed |
+| [The guide to OpenStack changed nothing in a configuration from b1b81e6d](guide-edits-nothing-on-an-upgraded-host.md) | fixed |
 | [A drain said "may have been lost" of a domain that never ran on its host](half-arrived-domain-called-lost.md) | fixed |
 | [A host that reported and sat on its grant held a rollout up unnamed](host-sits-on-its-grant.md) | fixed |
 | [An order that changed nothing was unknown to the next planner](idle-order-was-not-stored.md) | fixed |
@@ -125,6 +125,7 @@
 | [The reboot agent's first start gave back a grant that somebody else held](reboot-agent-gave-anothers-grant-back.md) | fixed |
 | [A reboot was granted over a VM that /proc hid from the agent](reboot-granted-over-a-hidden-vm.md) | fixed |
 | [A reboot was granted over a VM that is neither libvirt's nor uses the library](reboot-over-a-foreign-vm.md) | fixed |
+| [With a slow Nova, a host rebooted under a tenant's task](reboot-under-a-tenants-task.md) | fixed |
 | [A domain that a draining host had turned away "may have been lost"](refused-domain-was-called-lost.md) | fixed |
 | [A reboot that was refused counted as granted, and as a patch](refused-reboot-counts-as-granted.md) | fixed |
 | [Replacing a planner's certificates could end its term](reload-cost-a-planner-its-lease.md) | fixed |
@@ -146,6 +147,7 @@
 | [A migration that Nova left as `running` stopped a rollout in silence](running-move-was-trusted-for-ever.md) | fixed |
 | [A newline in a planner's key file stopped a sound cell](seal-depended-on-line-ends.md) | fixed |
 | [A short cordon or drain ended a rollout for good](short-cordon-ends-a-rollout.md) | fixed |
+| [A silent destination passed for one that had the domain](silence-passed-for-a-completed-postcopy.md) | fixed |
 | [With a slow Nova, a grant took minutes, and a host was patched again](slow-nova-kept-a-host-from-its-grant.md) | fixed |
 | [A witness was replaced while its first copy was on its way](slow-witness-was-replaced-at-once.md) | fixed |
 | [A destination whose VMM was stalled passed for one that had rebooted](stalled-vmm-passed-for-a-dead-host.md) | fixed |

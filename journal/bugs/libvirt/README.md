@@ -4,11 +4,8 @@
 
 | bug | state |
 | --- | --- |
-| [`adopt` does not name a domain with a user of its own, which then stops moving](adopt-misses-a-domains-own-user.md) | open |
 | [A disk command and the handover of a paused domain wait for each other](snapshot-and-handover-wait-for-each-other.md) | open |
-| [A domain that uses its video memory no longer moves](video-memory-stops-a-move.md) | open |
 | [A late order of postcopy reached the domain's next move](late-order-reaches-the-next-move.md) | partly fixed |
-| [A name with two addresses failed a move](names-with-two-addresses-failed-a-move.md) | partly fixed |
 | [A paused domain without a dirty log is refused](paused-domain-needs-a-dirty-log.md) | partly fixed |
 | [libvirt gives a shared image back to root if it has not ended the source itself](shared-image-given-back-to-root.md) | partly fixed |
 | [Over ssh, libvirt lost the reason for a refusal](ssh-loses-the-reason.md) | partly fixed |
@@ -19,6 +16,7 @@
 | [An abort that crossed the offer of a paused domain lost it](abort-crossed-the-offer.md) | fixed |
 | [An abort of a parallel move hung or crashed QEMU under the agents' key](abort-of-a-parallel-move-hung-under-the-key.md) | fixed |
 | [An aborted move set a paused domain running](aborted-move-ran-a-paused-domain.md) | fixed |
+| [`adopt` did not name a domain with a user of its own, which then stopped moving](adopt-misses-a-domains-own-user.md) | fixed |
 | [Moves of domains that pageferry did not carry left no record](attempts-left-no-record.md) | fixed |
 | [The packaged move of a busy domain never ended](busy-domain-stayed-in-precopy.md) | fixed |
 | [Two commands by the monitor at the end of a paused move lose the domain](capabilities-by-the-monitor-lose-a-paused-domain.md) | fixed |
@@ -49,6 +47,7 @@
 | [A VMM that could not load a managed VM never made way](managed-vmm-never-made-way.md) | fixed |
 | [The documented way to keep memory private failed](masking-the-tmpfs-failed.md) | fixed |
 | [A domain named "db " kept the domain "db" from moving](name-with-a-blank-hid-a-domain.md) | fixed |
+| [A name with two addresses failed a move](names-with-two-addresses-failed-a-move.md) | fixed |
 | [Another domain of its name overwrote the XML of a kept domain](namesake-overwrote-a-kept-xml.md) | fixed |
 | [A kept domain was given up for an unrelated one that had come and gone](namesake-that-has-gone-loses-a-domain.md) | fixed |
 | [With no thread to be had, a domain was killed as it arrived natively](no-thread-killed-a-domain.md) | fixed |
@@ -84,3 +83,4 @@
 | [A move that waits for a manager's claim is said to finish by itself](unclaimed-move-said-to-finish-by-itself.md) | fixed |
 | [`adopt --undo` leaves its diversion if QEMU was put back by hand](undo-leaves-our-diversion.md) | fixed |
 | [The verdict said "cannot move" of a domain that moved](verdict-had-its-own-rule-for-clear-text.md) | fixed |
+| [A domain that uses its video memory no longer moved](video-memory-stops-a-move.md) | fixed |

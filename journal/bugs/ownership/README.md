@@ -9,19 +9,16 @@
 | [A saved domain is refused on disks that were put back with it](restore-on-old-disks-is-refused.md) | open |
 | [The mark of another file refuses the only copy](another-files-mark-refuses.md) | partly fixed |
 | [A boot on the image below a snapshot leaves the paused copy fresh](boot-below-a-snapshot.md) | partly fixed |
-| [A boot on the RBD image below an overlay got in](boot-on-an-rbd-base.md) | partly fixed |
 | [A resume that fails once lets a boot in, and the VM runs twice](failed-resume-lets-a-boot-in.md) | partly fixed |
 | [A suspend, a plug or a move froze a guest while Ceph hung](guest-waits-for-a-hung-ceph.md) | partly fixed |
 | [A destination that never ran marks one disk, and the only copy is refused](half-a-mark.md) | partly fixed |
 | [A host boots a VM though another would have said that it runs](host-has-no-lead.md) | partly fixed |
 | [A state that the mark no longer names runs](mark-forgets-a-state.md) | partly fixed |
 | [A namesake's departure took the place of a domain's record](namesake-took-a-domains-record.md) | partly fixed |
-| [A departure by QEMU's own migration left no record](qemus-departure-left-no-record.md) | partly fixed |
 | [QEMU's own stream makes a stale copy fresh](qemus-stream-makes-a-copy-fresh.md) | partly fixed |
 | [The records of departures missed what the last release had done](records-missed-the-last-releases-moves.md) | partly fixed |
 | [A restarted destination lets its source resume before it has heard of a boot](refusal-came-before-a-vmm-attached.md) | partly fixed |
 | [A boot that the fence refuses has already written the running VM's disk](refused-boot-writes-the-disk.md) | partly fixed |
-| [A renamed domain got past the fence and the boot guard](renamed-domain-ran-twice.md) | partly fixed |
 | [`retry` runs a stale copy where the VM was booted and shut down again](retry-missed-a-boot.md) | partly fixed |
 | [A QEMU whose guest stands still has no fence](stopped-qemu-has-no-fence.md) | partly fixed |
 | [A lock that the storage has dropped is never taken again](storage-drops-the-lock.md) | partly fixed |
@@ -45,6 +42,7 @@
 | [A restarted agent admits a boot beside the move's own VMM](boot-beside-an-unheard-vmm.md) | fixed |
 | [Between two keepers, a source that has handed a VM over admits its boot](boot-between-two-keepers.md) | fixed |
 | [A boot on a copy of an RBD pool blocklisted the original](boot-on-a-copy-of-the-pool.md) | fixed |
+| [A boot on the RBD image below an overlay got in](boot-on-an-rbd-base.md) | fixed |
 | [A boot takes the running VMM's lock for its own](boot-takes-anothers-lock-for-its-own.md) | fixed |
 | [A boot was unseen while it waited for a stalled agent](boot-unseen-while-it-waits.md) | fixed |
 | [`cancel VM` was answered from an earlier move's record](cancel-answered-from-an-earlier-move.md) | fixed |
@@ -119,6 +117,7 @@
 | [A hot-plug freezes a running guest while the fence's directory hangs](plug-waits-for-the-fence.md) | fixed |
 | [A poisoned page at the destination loses a VM whose source VMM has died](poison-in-the-pause-discards-the-only-copy.md) | fixed |
 | [A preparing destination confirmed a cancel, and forgot it](preparing-destination-forgot-a-cancel.md) | fixed |
+| [A departure by QEMU's own migration left no record](qemus-departure-left-no-record.md) | fixed |
 | [On RBD, the lost host's entry in the blocklist ended after an hour](rbd-blocklist-expires.md) | fixed |
 | [On RBD, the lock was void once a blocklist had been lifted](rbd-lock-is-void-after-a-blocklist.md) | fixed |
 | [Storage that was read-only for a moment bars every later move](read-only-spell-bars-every-move.md) | fixed |
@@ -128,6 +127,7 @@
 | [A boot that is refused destroys the only copy](refused-boot-destroyed-the-copy.md) | fixed |
 | [A refused restore has already written the running VM's disk](refused-restore-writes-the-disk.md) | fixed |
 | [A `take-back` that the fence refused lost the VM](refused-take-back-loses-the-vm.md) | fixed |
+| [A renamed domain got past the fence and the boot guard](renamed-domain-ran-twice.md) | fixed |
 | [A supervisor restarts the source's VMM after the handover, and the VM runs twice](restart-after-the-handover.md) | fixed |
 | [Restarting the source's agent loses a VM whose source VMM has died](restart-drops-the-only-copy.md) | fixed |
 | [A restart ended an attempt that had just begun](restart-ended-a-fresh-attempt.md) | fixed |

@@ -12,6 +12,7 @@
 | [A VM was moved onto another volume of the same size](moved-onto-another-volume.md) | partly fixed |
 | [A retry resumed a domain on an old copy of its disk](retry-resumed-on-an-old-copy.md) | partly fixed |
 | [A base that was written by AIO or a mapping passed for touched](silent-write-passed-for-a-touch.md) | partly fixed |
+| [A domain was moved onto a vhost-user disk of another size](vhost-user-disk-was-not-compared.md) | partly fixed |
 | [A disk's backend that connected in the pause wrote zeros over the guest's data](backend-connected-in-the-pause.md) | fixed |
 | [A vhost-user backend that restarted in precopy left stale memory](backend-restart-lost-its-log.md) | fixed |
 | [Without the log, memory backends could change places](backends-changed-places.md) | fixed |
@@ -94,7 +95,6 @@
 | [qemu-storage-daemon finished a read after its queue had stopped](storage-daemon-writes-after-the-stop.md) | fixed |
 | [Of two QEMUs that started at once on a memory file, one wrote into the other's VM](two-qemus-raced-for-a-memory-file.md) | fixed |
 | [A log that could not be written killed the VM](unwritable-log-killed-qemu.md) | fixed |
-| [A domain was moved onto a vhost-user disk of another size](vhost-user-disk-was-not-compared.md) | fixed |
 | [The dirty log missed every write to virtio-pmem](virtio-pmem-not-logged.md) | fixed |
 | [A destination that had waited through offline work served an old base or size](waiting-destination-served-an-old-base.md) | fixed |
 | [A cut in postcopy fired the guest's watchdog](watchdog-fired-in-a-cut.md) | fixed |

@@ -4,7 +4,6 @@
 
 | bug | state |
 | --- | --- |
-| [A dry run promised a move that its deadline failed](dry-run-ignored-the-deadline.md) | partly fixed |
 | [No alert fired for a lost VM whose source said `unknown`](no-alert-for-an-unknown-ending.md) | partly fixed |
 | [An agent that starts without a move's record forgets its ending](start-without-a-record-forgets-an-ending.md) | partly fixed |
 | [An order said "stays at the source" of a domain that moved or was lost](unanswered-libvirtd-meant-no.md) | partly fixed |
@@ -25,8 +24,11 @@
 | [A domain that had just left was said to be back](departed-domain-was-said-to-be-back.md) | fixed |
 | [A lost domain was recorded as moved](destroyed-domain-was-called-moved.md) | fixed |
 | [A dry run promises a move that the waiting VMM refuses](dry-run-does-not-ask-the-waiting-vmm.md) | fixed |
+| [A dry run promised a move that its deadline failed](dry-run-ignored-the-deadline.md) | fixed |
+| [A dry run foretold postcopy for vhost-user, and called a running VM "still arriving"](dry-run-misjudged-managed-vms.md) | fixed |
 | [A dry run of a drain missed a VMM that was not attached](dry-run-misses-a-vmm.md) | fixed |
 | [A dry run says that a VM would move which is still paused](dry-run-of-a-paused-vm.md) | fixed |
+| [A dry run took its own wait for a core for the round trip](dry-run-timed-its-own-wait-for-a-core.md) | fixed |
 | [A VMM that was killed in precopy "ran on at the source"](dying-vmm-said-to-run-on.md) | fixed |
 | [An ended move said for ever that it waited for the disk](ended-move-waited-for-the-disk.md) | fixed |
 | [A watch never ended if the agent came back without the VMM](endless-watch.md) | fixed |

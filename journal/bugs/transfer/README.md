@@ -15,7 +15,6 @@
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
-| [A thin VM took up to 512 times the room that it was admitted for](thin-vm-swelled-on-huge-tmpfs.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
@@ -73,5 +72,6 @@
 | [A starved source took the link for slower than it is](starved-source-underrates-the-link.md) | fixed |
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
+| [A thin VM took up to 512 times the room that it was admitted for](thin-vm-swelled-on-huge-tmpfs.md) | fixed |
 | [In a drain, moves that had waited for their turn used three lanes of eight](waiting-moves-kept-three-lanes.md) | fixed |
 | [Zeros filled a thin VM's holes, and the full tmpfs was taken for the loss of its memory](zeros-filled-a-thin-vm.md) | fixed |
