@@ -21,7 +21,8 @@ class RoundTrip {
   void handle_sent_alone(Instant now);
   // Returns how long a frame was queued, whose first bytes and acknowledgement spent `on_path`
   // between the two kernels. So neither a late reader nor the hosts' clocks have a part in it.
-  Duration measure_queue(uint64_t bytes, bool alone, Duration on_path);
+  // Those first bytes may be a whole TLS record, whose time on a link of this `rate` is no queue.
+  Duration measure_queue(uint64_t bytes, bool alone, Duration on_path, Rate rate);
   // An acknowledgement came this long after its frame should have left the link,
   void handle_ack(Duration after);
   // and, for bulk, after it did. If this took in the queue, a window would feed on its own queue.
@@ -39,7 +40,7 @@ class RoundTrip {
 
  private:
   Duration bare_ = Duration::max();
-  Duration bare_for_large_ = Duration::max();
+  Duration least_for_large_ = Duration::max();
   bool is_measured_ = false;
   uint64_t largest_alone_ = 0;  // A greeting does not count, as it may have been held up.
   Instant sample_expires_;
