@@ -38,6 +38,8 @@ mount --bind "$folder/etc/libvirt" /etc/libvirt
 mount --bind "$folder/etc/pageferry" /etc/pageferry
 mount -t tmpfs -o mode=755 none /run
 mount --bind --mkdir "$folder" /run/pageferry
+# The hook would leave its notes with the agent of a machine that has the package.
+[ ! -d /var/lib/pageferry ] || mount -t tmpfs -o mode=755 none /var/lib/pageferry
 # The build may lie in a folder that QEMU's user cannot enter.
 mount --bind --mkdir "$build" /run/build
 for part in lib log cache; do

@@ -12,6 +12,7 @@ from libvirt.host import LibvirtHost
 from rig import RigError, wait_until
 from support.fence.locks import is_refused
 from support.known import known_issue, the_known_issue
+from support.libvirt.bare_domain import BareDomain, create_image, file_disk
 from support.libvirt.basics import A_MINUTE_MS, CRAWL, FLAT_OUT, booted, moved
 from support.qemu.fence_stops import domain_with_a_directory
 from support.released import taken_from
@@ -212,5 +213,20 @@ def test_a_saved_domain_is_stale_after_more_saves_than_the_mark_holds(rig):
         vm.here.virsh("restore", later)
     vm.here.virsh("destroy", "db1")
     refused = is_refused(lambda: vm.here.virsh("restore", "--running", file))
+    with the_known_issue():
+        assert refused
+
+
+@known_issue("a saved state gets no entry while the fence's storage is out of reach")
+def test_a_domain_that_was_saved_without_its_fence_is_stale_after_a_later_boot(rig):
+    (host,) = (cloud := Cloud(rig)).hosts("alpha")
+    image = create_image(cloud.storage / "disk")
+    domain = BareDomain(cloud, file_disk(image)).start(host)
+    away = image.rename(cloud.storage / "away")
+    host.virsh("save", "db1", file := cloud.storage / "saved")
+    away.rename(image)
+    domain.start(host)
+    host.virsh("destroy", "db1")
+    refused = is_refused(lambda: host.virsh("restore", "--running", file))
     with the_known_issue():
         assert refused

@@ -13,6 +13,7 @@ from support import (
     slow_link,
     spec,
 )
+from support.known import known_issue, the_known_issue
 from support.relay import Relay, final_memory
 from support.staging import BEFORE_HANDOVER, POINTS, STORM, Staged, restart
 from support.transfer.dirty_log import LOG, Precopy, await_hold, kept_blocks, logged
@@ -202,6 +203,18 @@ def test_a_write_that_is_missed_in_silence_arrives_stale(rig, a, b, relay):
     move.switch_over()
     assert move.arriving.ending() == "arrived"
     assert move.arriving.verify()["bad_units"] == 1
+
+
+@known_issue("memory that the log calls clean is read again only once the move has completed")
+def test_a_write_that_the_log_misses_early_in_precopy_arrives(rig, a, b, relay):
+    move = Precopy(rig, a, b, relay, logged())
+    move.leaving.ask("miss", offset=QUIET, admit="never")
+    move.make_passes()
+    move.switch_over()
+    assert move.arriving.ending() == "arrived"
+    bad_units = move.arriving.verify()["bad_units"]
+    with the_known_issue():
+        assert bad_units == 0
 
 
 @pytest.mark.parametrize("page_size", PAGE_SIZES)

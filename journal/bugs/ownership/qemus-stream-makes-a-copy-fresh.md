@@ -25,6 +25,6 @@ And a suspended domain never ran on, so its snapshot passed for a save. A snapsh
 **And one between releases.** A suspended domain's streams all have one name. An arrival by pageferry made its entry stale, 17adea34 gave the next stream none, and the only copy was refused. A pause that has proved fresh now adds that name again.
 At first it did so as if it had written a stream, so the next `cont` withdrew the saved file's entry, and a tester ran that file again.
 
-**What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry.
+**What is left.** A stream from the adapter of 17adea34, or from a host whose fence was failing, has no entry. [Ways to cure that](mark-forgets-a-state.md) were weighed, and none was built. `test_a_domain_that_was_saved_without_its_fence_is_stale_after_a_later_boot` is expected to fail.
 
 **Tests.** `test_a_stale_domain_stays_so` in [test_libvirt_fence_streams.py](../../../tests/libvirt/test_libvirt_fence_streams.py), and `test_a_stream_is_not_finished_or_begun_once_the_copy_is_stale` in [test_fence_changes.py](../../../tests/fence/test_fence_changes.py). For the second, `test_a_saved_domain_is_stale_after_a_later_boot` and the five after it. For the last, `test_so_it_does_after_moves_to_and_from_the_last_release`.
