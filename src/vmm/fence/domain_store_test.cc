@@ -1,6 +1,8 @@
 // The fence of a domain that changes its name.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "os/poll_until.h"
@@ -13,8 +15,22 @@ namespace {
 
 constexpr uint64_t kDomain = 0x1001, kOtherDomain = 0x2001;
 
+// A thread of its own makes the link in a fence directory.
+void await_links() {
+  poll_until(kNever, 1ms, [] {
+    return std::ranges::none_of(std::filesystem::directory_iterator("/proc/self/task"),
+                                [](const auto& thread) {
+                                  std::string name;
+                                  std::ifstream(thread.path() / "comm") >> name;
+                                  return name == "pf-name";
+                                });
+  });
+}
+
 class RenamedDomainTest : public testing::TestWithParam<bool> {
  protected:
+  void TearDown() override { await_links(); }
+
   bool has_directory() const { return GetParam(); }
 
   // Without a domain, it is a VMM that keeps no record of names, as that of fa98b1fa.
@@ -29,11 +45,7 @@ class RenamedDomainTest : public testing::TestWithParam<bool> {
   std::unique_ptr<Fence> start_as(const std::string& name) {
     std::unique_ptr<Fence> started = vmm(name, kDomain);
     EXPECT_TRUE(started->start());
-    poll_until(kNever, 1ms, [&] {
-      std::error_code error;
-      const auto last = std::filesystem::read_symlink(storage_ / "~0000000000001001", error);
-      return HasFailure() || !has_directory() || last.native().starts_with(name);
-    });
+    await_links();
     return started;
   }
 
