@@ -16,6 +16,9 @@ namespace {
 
 // A refusal need only outlast the hellos that are on their way.
 constexpr size_t kMaxRefusals = 64;
+// Moves that could as well wait at their source leave so many seats to retries of paused VMs, and
+// to hosts that have no move here yet.
+constexpr size_t kKeptSeats = 4;
 
 wire::Frame reject(bool for_good, std::string_view reason) {
   return wire::Reject{for_good, reason};
@@ -68,7 +71,8 @@ std::optional<wire::Frame> Arrivals::route(Greeted& greeted, ThreadGroup& helper
     if (Result<> open = door_.check_open_to(peer, hello, door); !open) {
       return reject(open.error().kind == Error::Kind::kRefused, open.error().message);
     }
-    if (Result<> room = check_room_for(peer); !room) return reject(false, room.error().message);
+    if (Result<> room = check_room_for(peer, hello); !room)
+      return wire::Reject{false, std::string_view(room.error().message), wire::Refusal::kNoSeat};
     // A retry has the id of the last, whose refusal must not stand for it.
     if (Result<> room = hello.after ? check_headroom_for_migration(roster_.under_way().size())
                                     : check_headroom_for(hello.id, peer);
@@ -141,7 +145,7 @@ std::optional<wire::Frame> Arrivals::answer_dry_run(const wire::Hello& hello,
   wire::Prospect prospect = *std::move(known);
   prospect.runs_vm = whereabouts::runs_here(host_, roster_, vm);
   Result<> welcome = door_.check_open_to(peer, hello, door_.state());
-  if (welcome) welcome = check_room_for(peer);
+  if (welcome && hello.version < wire::kVersionOfSeats) welcome = check_room_for(peer, hello);
   if (welcome) welcome = check_headroom_for_migration(roster_.under_way().size());
   if (!welcome) prospect.obstacle = std::string_view(welcome.error().message);
   return prospect;
@@ -153,15 +157,19 @@ std::optional<wire::Frame> Arrivals::take_key(const wire::Hello& hello, const st
   return move_keys_.answer(hello);
 }
 
-Result<> Arrivals::check_room_for(std::string_view peer) {
+Result<> Arrivals::check_room_for(std::string_view peer, const wire::Hello& hello) {
   PF_TRY(roster_.check_room(Role::kDestination));
-  size_t from_peer = std::ranges::count_if(roster_.under_way(), [&](const auto& migration) {
-    Record other = migration->record();
-    return other.role == Role::kDestination && other.peer.view() == peer;
-  });
-  if (from_peer >= kMaxMigrationsFromPeer) {
-    return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
+  size_t all = 0, from_peer = 0;
+  for (const Record& other : roster_.records()) {
+    if (other.role != Role::kDestination) continue;
+    ++all;
+    from_peer += other.peer.view() == peer ? 1 : 0;
   }
+  if (from_peer >= kMaxMigrationsFromPeer + (hello.after ? kKeptSeats / 2 : 0))
+    return fail("{} migrations from {} are under way already; try again later", from_peer, peer);
+  bool can_wait = hello.version >= wire::kVersionOfSeats && !hello.after && from_peer > 0;
+  if (can_wait && all >= kMaxMigrations - kKeptSeats)
+    return fail("{} migrations are under way already; try again later", all);
   return {};
 }
 

@@ -38,7 +38,7 @@ class Arrivals {
   void begin(Greeted greeted);
   std::optional<wire::Frame> answer_dry_run(const wire::Hello& hello, const std::string& peer);
   std::optional<wire::Frame> take_key(const wire::Hello& hello, const std::string& peer);
-  Result<> check_room_for(std::string_view peer);
+  Result<> check_room_for(std::string_view peer, const wire::Hello& hello);
   Result<> check_headroom_for(MigrationId id, const std::string& peer);
   Result<std::shared_ptr<Migration>> begin_incoming(const wire::Hello& hello,
                                                     std::string_view peer);

@@ -23,6 +23,7 @@ std::string words_for(Refusal refusal, std::string_view vm) {
       return fmt::format("its own copy has not run{}", kVmmMayReturn);
     case Refusal::kHasRunSince:
       return fmt::format("{} {}", vm, kHasRunThere);
+    case Refusal::kNoSeat:
     case Refusal::kOther:
       break;
   }
