@@ -6,7 +6,6 @@ import pytest
 from rig import wait_until
 from support import QUERIES, spec
 from support.fleets import happens
-from support.known import known_issue, the_known_issue
 
 CRAWLS = {"link.max_rate": "1Mbit", "link.silence": "10s"}
 READER = dict(QUERIES, vcpus=1, write_fraction=0)
@@ -14,10 +13,10 @@ ESTABLISHED = "01"
 ALL_LANES = 16
 
 
-def begin(rig, a, b, memory="8MiB"):
+def begin(rig, a, b, memory="8MiB", **options):
     vm = rig.vm(spec(memory, "4KiB", [READER]))
     vm.boot(a), vm.expect(b)
-    a.migrate(vm.name, b)
+    a.migrate(vm.name, b, **options)
     return vm.name
 
 
@@ -41,14 +40,29 @@ def lanes_into(host):
 
 
 @pytest.mark.heavy
-@known_issue("a destination that has no seat left counts as out of reach")
-def test_the_25th_move_to_a_host_waits_its_turn(rig):
+def test_moves_that_find_no_seat_wait_their_turn_and_leave_one_to_another_host(rig):
     rig.config |= CRAWLS | {"link.urgent_lanes": 1, "link.bulk_lanes": 1, "link.silence": "5s"}
-    a, b = rig.host("a"), rig.host("b")
-    line_up(rig, a, b, 24)
-    last = a.wait(begin(rig, a, b), lambda m: m.awaits_turn or "under way already" in m.waiting_for)
-    with the_known_issue():
-        assert last.awaits_turn, last.waiting_for
+    a, b, c, d = (rig.host(name) for name in "abcd")
+    seated = line_up(rig, a, b, 24)
+    unseated = [(a, begin(rig, a, b))]  # One host may have 24 seats, and all that can wait 28.
+    for _ in range(4):
+        name = begin(rig, c, b)
+        wait_until(lambda: any(move.vm == name for move in b.migrations()), "a seat")
+    unseated += [(c, begin(rig, c, b)) for _ in range(4)]
+    for source, name in unseated:
+        move = source.wait(name, lambda m: m.awaits_turn or "under way already" in m.waiting_for)
+        assert (move.phase, move.waiting_for) == (
+            "prepare",
+            "its turn, after other VMs that go to b",
+        )
+
+    d.set_max_rate(0)
+    assert d.wait(begin(rig, d, b, precopy_passes=1)).outcome == "completed"
+    assert len([move for move in b.migrations() if not move.outcome]) == 28
+    for host in (a, c):
+        host.set_max_rate(0)
+    for source, name in [(a, seated[0]), *unseated]:
+        assert source.wait(name).outcome == "completed"
 
 
 @pytest.mark.parametrize("waits_at", ["source", "destination"])

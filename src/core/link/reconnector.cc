@@ -20,6 +20,8 @@ constexpr Duration kBetweenQuestions = 250ms;
 // The lanes of a VM in postcopy are back well within this time. A move in line calls after one to
 // two such times, so that the line's calls do not all come at once.
 constexpr Duration kHeadStart = 100ms;
+// Each such call costs the destination a handshake.
+constexpr Duration kBetweenCallsForSeat = 1s;
 
 // A late answer is forgotten once the destination has been prompt for this many times as long.
 constexpr int kMemory = 8;
@@ -47,6 +49,8 @@ LaneSet Reconnector::first_callers(Channel channel) {
 Instant Reconnector::first_call_for(Need need) const {
   if (need < Need::kOneLane) return {};
   if (need == Need::kNoSecondLane || (index_ != 0 && index_ != kQueuingLane)) return kNever;
+  if (need == Need::kSeat)
+    return failed_at_ + std::min(kBetweenCallsForSeat, settings_.peer_timeout / 4);
   Instant due;
   if (index_ == kQueuingLane) {
     due = std::max(down_since_, went_down_.load()) +
@@ -81,7 +85,7 @@ bool Reconnector::take_turn(Need need, Instant now) {
   // often as the one before, so they are never all waiting when an outage ends. Once another lane
   // has come up, it has ended.
   bool patient = ++calls_ % (uint64_t{2} << index_) == 0 || came_up_.load() > down_since_ ||
-                 need == Need::kOneLaneLast;
+                 need > Need::kOneLane;
   bool queues = is_chosen && (has_lasted || slow);
   call_patience_ = queues    ? kLongestQueue * settings_.silence
                    : patient ? kSlowAnswer * settings_.silence

@@ -43,6 +43,7 @@ class Reconnector {
     kOneLane,      // Of its channel, which has none.
     kOneLaneLast,  // The same, but it is in line, and lets the moves that have their turn call
                    // first.
+    kSeat,         // The destination is full. One lane asks now and then whether it still is.
     kNoSecondLane,
   };
 

@@ -99,9 +99,9 @@ Standstill Source::standstill(Instant now) const {
 }
 
 std::string Source::turn_awaited(Instant now) const {
-  if (stage() != kCopying) return {};
+  if (stage() != kCopying && !lacks_seat()) return {};
   if (turn_.queue() == Turn::Queue::kHere) return "its turn, after other VMs that leave this host";
-  if (turn_.queue() == Turn::Queue::kAtDestination)
+  if (turn_.queue() == Turn::Queue::kAtDestination || lacks_seat())
     return fmt::format("its turn, after other VMs that go to {}", peer());
   bool makes_way = turn_.makes_way() && turn_.held_up_since() <= now - settings_.notable_wait();
   return makes_way || precopy_.waits_for_others(now) ? "the postcopy of another VM on the same link"
@@ -133,6 +133,7 @@ std::string Source::waiting_for(Instant now) const {
   }
   if (auto why = vmm_at_work_.reason(now); why && stage() == kPreparing)
     return fmt::format("this host: {}", *why);
+  if (lacks_seat()) return {};
   if (auto why = unreadable_.reason(now)) return fmt::format("memory here: {}", *why);
   if (std::string outage = lane_status_.describe_outage(peer(), now); !outage.empty()) {
     if (const auto& failure = handover_.take_back_failure())

@@ -37,6 +37,31 @@ TEST_F(BesideAPostcopy, ItDoesNotWaitIfAnOperatorSaysNow) {
   EXPECT_LT(run(1min), 1s);
 }
 
+class AtAFullDestination : public TestPair {
+ protected:
+  // Every second one lane calls, and is turned away.
+  void refuse_for(Duration time, wire::Refusal refusal) {
+    for (Instant end = now_ + time; now_ < end; now_ += 1s) {
+      Result<> heard = source_->handle_frame(kUrgentLane, wire::Reject{.refusal = refusal}, now_);
+      source_->handle_lane_down(kUrgentLane, heard.error(), now_);
+      source_->handle_time(now_);
+    }
+  }
+};
+
+TEST_F(AtAFullDestination, AMoveWaitsItsTurnForAsLongAsTheDestinationAnswers) {
+  refuse_for(10min, wire::Refusal::kNoSeat);
+  const Summary waiting = source_->summary(now_);
+  EXPECT_EQ(waiting.record.stage, Stage::kPreparing);
+  EXPECT_TRUE(waiting.waiting_for.empty() && waiting.turn_awaited.starts_with("its turn"));
+  EXPECT_GT(waiting.turn_wait, 9min);
+  EXPECT_EQ(source_->need_for(kUrgentLane), Reconnector::Need::kSeat);
+  EXPECT_EQ(source_->need_for(kBulkLane), Reconnector::Need::kNoSecondLane);
+
+  refuse_for(source_settings_.peer_timeout + 1s, wire::Refusal::kOther);
+  EXPECT_EQ(source_->stage(), Stage::kFailed);
+}
+
 class AfterTheLastPage : public TestPair {};
 
 TEST_F(AfterTheLastPage, ASourceNamesALongAuditAndCallsItNoTrouble) {
