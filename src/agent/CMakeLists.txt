@@ -48,6 +48,9 @@ pageferry_library(agent
     migration/leaving_vm.cc
     migration/ledger_file.cc
     migration/migration.cc
+    migration/migration_status.cc
+    migration/incoming.cc
+    migration/outgoing.cc
     migration/attempt_note.cc
     migration/offer_note.cc
     migration/paused_memory.cc
