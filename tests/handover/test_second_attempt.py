@@ -25,6 +25,7 @@ from support.handover.second_attempt import (
     await_the_question,
     kill,
     kill_both,
+    kill_both_vmms,
     take_back,
 )
 from support.relay import final_memory
@@ -243,7 +244,8 @@ def test_abandon_shows_at_once_while_the_failed_attempt_is_clearing_up(rig, a):
     with Staged(rig, a, b) as move:
         hold.touch()
         try:
-            kill_both(move)
+            # The source may not hear of it, since a held destination answers no new call.
+            kill_both_vmms(move)
             wait_until(hold.read_text, "the attempt to end")
             await_the_failure(move)
             assert b.abandon(move.id).outcome == "unknown"

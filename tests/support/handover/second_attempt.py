@@ -35,6 +35,11 @@ def await_the_news(relay):
 
 
 def kill_both(move, link="up"):
+    kill_both_vmms(move, link)
+    await_the_question(move)
+
+
+def kill_both_vmms(move, link="up"):
     move.reach("loaded")
     if link == "down":
         move.cut_off()
@@ -43,7 +48,6 @@ def kill_both(move, link="up"):
         await_the_news(move.relay)
     kill(move.arriving, move.b)
     move.go_on()
-    await_the_question(move)
 
 
 def assert_another_vmm_takes_it(move):
