@@ -74,6 +74,9 @@ TEST(Attempts, CountAsPostcopyUnlessTheEndOfPrecopyWasHeard) {
     for (Stage stage : {heard, Stage::kMoved, Stage::kMoved})
       attempts.note(told("db", 1, stage), 0);
     attempts.note_arrival("db");
+    // Also without an address, a postcopy needs more than libvirt's word.
+    EXPECT_EQ(Attempts::awaits_destination(attempts.all().at(0)), heard != Stage::kSent);
+    if (heard != Stage::kSent) attempts.note_answer(attempts.all().at(0), "");
     EXPECT_EQ(attempts.all().at(0).outcome(), v1::OUTCOME_COMPLETED);
     EXPECT_EQ(attempts.all().at(0).used_qemus_postcopy(), heard != Stage::kSent);
   }
