@@ -10,7 +10,9 @@ from support import ROOT
 def after_the_guide(folder, name, text):
     (folder / name).write_text(text)
     guide = (ROOT / "docs/openstack.md").read_text().splitlines()
-    edits = [line for line in guide if line.startswith(("sed ", "grep ")) and line.endswith(f"/{name}")]
+    edits = [
+        line for line in guide if line.startswith(("sed ", "grep ")) and line.endswith(f"/{name}")
+    ]
     assert edits
     script = "\n".join(edits).replace(f"/etc/pageferry/{name}", name)
     subprocess.run(["sh", "-ec", script], cwd=folder, check=True)
