@@ -91,6 +91,9 @@ The agent asked for postcopy after 4.5 s, and libvirt showed the guest paused 0.
 
 To test that, both demos ran once more on the same programs (df18e050), with all 32 cores and little other load. **Both passed:** Debian 12's with five moves and 21,537 commits, and Debian 13's with four and 33,055. That fits starvation, and does not prove it. Chaos was not repeated.
 
+It failed so once more under load, on Debian 12, and neither failure's figures were kept. There is a second way to it. The link needed only 0.5 s for that guest's 64 MiB, and sends during the pause. In a passing run the pause took about 0.15 s and postcopy 0.4 s. So after a pause of over half a second, which a starved QEMU may well need, an ordered postcopy has nothing left to do. Both ways are right behaviour of the product.
+The guest now rewrites 128 MiB, which gave 1.0 s of postcopy, and the failure prints the move's figures. The demo passed before and after that change, on six shared cores at a load of 60 to 190 on 32. So did `./dev demo libvirt` and the 100 moves of `./dev chaos libvirt`, before it. We did not make it fail again, so which way it took is not known.
+
 The first demo's longest gaps, in ms, for QEMU's two moves and then pageferry's: Redis 1,134, 1,549 and 880; pgbench 471, 888 and 1,229; the pair 206 to 290, and 681 to 747.
 
 ## Following the guide by hand

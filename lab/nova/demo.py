@@ -35,7 +35,8 @@ class Demo:
         self.site = site
         print("\nBuilding the guests.")
         # Their flavours decide on their pages.
-        self.storm = LoadedDomain(site, "storm", load_mib=64, memory="small")
+        # The link needs over a second for its load, so a slow pause leaves some for postcopy too.
+        self.storm = LoadedDomain(site, "storm", load_mib=128, memory="small")
         self.database = PostgresDomain(site, 1, GUEST_MIB, name="database", memory="small")
         self.pair = [site.twin_of(self.database, name) for name in ("left", "right")]
         self.guests: list[Guest] = [self.storm, self.database, *self.pair]
@@ -114,7 +115,7 @@ class Demo:
         if not moves or [it["outcome"] for it in ours] != ["OUTCOME_COMPLETED"] * len(moves):
             raise RigError(f"pageferry has not carried each move of {guest.name}: {told}")
         if guest is self.storm and not all(move["postcopy_s"] for move in ours):
-            raise RigError("the instance that outruns the link has moved without postcopy")
+            raise RigError(f"the instance that outruns the link has moved without postcopy: {ours}")
 
     def stop_clients(self) -> int:
         """Returns the number of commits, once it has checked each client's writes."""
