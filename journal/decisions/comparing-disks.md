@@ -30,7 +30,7 @@ A read-only disk whose device lets others write it is no base. It goes by its in
 - Two files that have one length and differ only between the samples, if the destination's is writable, no older than the last write and holds that, or if they have one time and are shareable or on a network file system.
 - Another base below a disk that libvirt copies along, if it is named as Nova names those of swap and ephemeral disks, or if the source has the adapter of fa98b1fa.
 - In a retry after libvirt has copied a disk, an old volume that lacks only writes which the source's QEMU has not seen.
-- Another volume that is large enough and has no identity: a vhost-user disk, or, if it is shareable or read-only or none of its sectors is known, one on QEMU's own iSCSI, Gluster or NBD client. A LUN of tgt, DRBD or a loop device passes only if it is shareable, or has the same samples and last writes.
+- Another volume that is large enough and has no identity: a vhost-user disk, or, if it is shareable or no write to it has been seen, one on QEMU's own iSCSI, Gluster or NBD client. A LUN of tgt, DRBD or a loop device passes only if it is shareable, or has the same samples and last writes.
 - Writable files that happen to have one inode number, if one is on a network file system.
 
 The last two also hold for any volume and any two file systems while an end has the adapter of b1b81e6d.

@@ -31,15 +31,14 @@ A false hash would strand a sound VM, so [a sector](../../src/vmm/qemu/disks/sec
 - The VM's memory is still arriving, by either mover. QEMU's thread would wait for each missing page.
 - The disk is shareable, or has tables while the VM has an image that another QEMU writes as it opens it.
 
-A guest may never write a disk. So before it first runs, the adapter reads 8 sectors of each writable volume on one of QEMU's network clients. QEMU has just read that volume itself, and no guest can freeze yet. A destination inherits the source's sectors, so a guest that writes nothing on one host is still covered on the next.
+A destination inherits the source's sectors, so a guest that writes nothing on one host is still covered on the next.
 
 **Cost.** A write takes 0.58 to 0.60 µs more, in every VM under the adapter. That is three runs of two million writes on crowded cores, with data that was in no cache, outside QEMU. The source's pause loses 32 reads of 64 KiB for each copied disk. The destination's gains up to 8 reads of one sector, only for a disk without an identity. A volume without an id that another machine also writes is now refused unless it is marked as shareable.
 
 **From the other side.** A trial made 200 overlapping writes, zeroings and discards and then moved the VM, eight times in a row. It ran with an I/O thread for raw, qcow2 and LUKS, on NBD and on tgt's iSCSI with blocks of 512 and 4,096 bytes, under QEMU 7.2 and 10.0. All 144 moves completed, and all 18 onto another volume were refused. Gluster, NFS, SSH and QEMU 11.1 were not tried.
 
 **What it cannot see.**
-- Another read-only volume. Its owner may change it, and sectors from the boot would then strand the VM for good.
-- Another writable one that the guest has not written, if it has the same 8 sectors, or if it was plugged in or the VM was restored or brought by QEMU's own migration. A guest's reads cannot stand in, since Windows points several parts of one read at the same dummy page.
+- Another volume, while no write has been seen since the VM booted or arrived by QEMU's own migration. That includes every read-only one. A guest's reads cannot stand in, since Windows points several parts of one read at the same dummy page. Sectors read at the boot [stranded sound VMs](../bugs/qemu/sectors-from-the-boot-stranded-a-vm.md).
 - A copy whose last 8 writes changed nothing in their first sectors, or that was changed elsewhere after it was made.
 - A vhost-user disk, whose requests never pass QEMU: see [its page](../bugs/qemu/vhost-user-disk-was-not-compared.md).
 

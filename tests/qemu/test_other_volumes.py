@@ -192,27 +192,24 @@ def test_a_volume_that_was_plugged_in_is_told_from_another(rig, a, b):
     assert move(a, b) == "failed" and LACKS_WRITES in refusing.log.read_text()
 
 
-def filled_and_empty(rig):
+@known_issue("a network volume without an identity passes for another if the VM has not written it")
+def test_nbd_exports_without_names_are_told_apart_before_any_write(rig, a, b):
     ours, theirs = (served(rig, name, export="") for name in ("ours", "theirs"))
     with open(rig.directory / "ours", "r+b") as file:
         file.write(b"\x5a" * 65536)
-    return ours, theirs
-
-
-def test_nbd_exports_without_names_are_told_apart_before_any_write(rig, a, b):
-    ours, theirs = filled_and_empty(rig)
-    Counting(rig, a, QEMU, *ours)
-    refusing = Counting(rig, b, QEMU, *theirs, incoming=True)
-    assert move(a, b) == "failed" and LACKS_WRITES in refusing.log.read_text()
-    Counting(rig, b, QEMU, *ours, incoming=True)
-    assert move(a, b) == "completed"
-
-
-@known_issue("a read-only network volume without an identity passes for any other of its size")
-def test_read_only_nbd_exports_without_names_are_told_apart(rig, a, b):
-    ours, theirs = ((flag, f"{drive},readonly=on") for flag, drive in filled_and_empty(rig))
     Counting(rig, a, QEMU, *ours)
     arriving = Counting(rig, b, QEMU, *theirs, incoming=True)
     outcome = move(a, b)
     with the_known_issue():
         assert outcome == "failed" or holds_the_write(arriving)
+
+
+def test_a_volume_that_was_filled_while_its_vm_waited_to_boot_moves(rig, a, b):
+    options = served(rig, "ours", export="")
+    vm = Counting(rig, a, QEMU, *options, "-S")
+    with open(rig.directory / "ours", "r+b") as file:
+        file.write(b"\x5a" * 16 * MiB)
+    vm.monitor.execute("cont")
+    vm.await_counting()
+    Counting(rig, b, QEMU, *options, incoming=True)
+    assert move(a, b) == "completed"

@@ -87,6 +87,7 @@
 | [A stopped VM that lacked its disks was aborted by a save or a resize](save-aborted-a-vm-without-its-disks.md) | fixed |
 | [After one read error, a second `cont` ran the guest without its disks](second-cont-ran-without-disks.md) | fixed |
 | [A second QEMU wrote into a running VM's memory before it was refused](second-qemu-wrote-a-memory-file.md) | fixed |
+| [Sectors that were read at the boot kept a sound VM from moving](sectors-from-the-boot-stranded-a-vm.md) | fixed |
 | [Settings that could not be put back at once never were](settings-never-put-back.md) | fixed |
 | [A smartcard made the stopped source write guest memory](smartcard-wrote-memory-after-the-save.md) | fixed |
 | [A user's `stop` just before the move's own aborted QEMU](stop-raced-the-save.md) | fixed |

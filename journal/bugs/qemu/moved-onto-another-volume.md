@@ -1,6 +1,6 @@
 # A VM was moved onto another volume of the same size
 
-**Partly fixed.** The fix is for volumes that have an identity, for all block devices, and for any other writable one, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage. A block device without an identity adds 32 reads on each host to the pause, for at most 0.5 s on each.
+**Partly fixed.** The fix is for volumes that have an identity, for all block devices, and for any other that the VM has written, if both ends have today's adapter. Cost: a few reads of sysfs or /proc for each image, which touch no storage. A block device without an identity adds 32 reads on each host to the pause, for at most 0.5 s on each.
 
 **How it showed.** A move onto another NBD export or RBD image completed, and the guest read other data. A stale `/dev/sdX` in the destination's XML could reach another tenant's volume. Two hosts' own files passed too if they had one inode number, which is likely on hosts that were installed alike. So did a host's own copy of a shareable volume that differed between the samples.
 
@@ -29,7 +29,7 @@
 
 **QEMU's own iSCSI, Gluster and NBD clients** have no descriptor, and a read through QEMU cannot be given up. So the source reads nothing, and [the destination looks for its last writes](../../decisions/last-writes-identify-a-disk.md). That also refuses a newer file or a block device that lacks them between the samples.
 
-**Still open:** such a network volume if it is read-only, or if no sector of it is known. `test_read_only_nbd_exports_without_names_are_told_apart` is expected to fail.
+**Still open:** such a network volume while no write to it has been seen, as with a read-only one. `test_nbd_exports_without_names_are_told_apart_before_any_write` is expected to fail.
 
 **A slip.** QEMU writes no slash before `?socket=` if an export has no name, and the first parser took the socket's path for the name. A test with a socket for each host was refused.
 

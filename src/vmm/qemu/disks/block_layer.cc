@@ -521,10 +521,6 @@ bool awaits_vm() {
   return qemu().is_in_state(qemu().number_of(qemu().run_states, "inmigrate", -1, nullptr));
 }
 
-bool awaits_boot() {
-  return qemu().is_in_state(qemu().number_of(qemu().run_states, "prelaunch", -1, nullptr));
-}
-
 bool has_inactive() { return std::ranges::any_of(all(qemu().next_node), is_inactive); }
 
 std::vector<std::string> transient_bitmaps() {

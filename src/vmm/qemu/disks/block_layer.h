@@ -90,8 +90,6 @@ void signal_change_of_cd(const Exports& exports, const std::string& address);
 
 // Whether QEMU has opened the disks for a VM that has yet to come.
 bool awaits_vm();
-// Whether it has opened them for a guest that has never run.
-bool awaits_boot();
 // Whether it has let go of any, or has yet to take one.
 bool has_inactive();
 

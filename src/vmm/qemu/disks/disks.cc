@@ -95,7 +95,6 @@ Result<> Disks::open() {
       say({"disks will not be compared by their last writes, since ", watching.error().message});
     if (managed_) PF_TRY(block_layer::watch_mirrors());
   }
-  PF_TRY(read_sectors_before_boot(qemu_));
   survey_.read_ahead();
   if (!managed_) started_with_ = PF_TRY(take_present_inventory(qemu_, monitor_));
   return {};

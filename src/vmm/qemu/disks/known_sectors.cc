@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <vector>
 
 #include "vmm/qemu/disks/block_layer.h"
 #include "vmm/qemu/disks/sector_watch.h"
@@ -30,9 +29,9 @@ bool has_same_layout(const DiskTraits& source, const Drive& drive) {
   return !source.is_copied && source.format == block_layer::format_of(drive);
 }
 
-SectorDigests read_sectors(const Drive& drive, View view, auto offsets) {
+SectorDigests read_sectors(const Drive& drive, View view, const SectorDigests& wanted) {
   SectorDigests found;
-  for (const uint64_t offset : offsets) {
+  for (const uint64_t offset : wanted | std::views::keys) {
     std::array<unsigned char, kSectorBytes> sector{};
     if (block_layer::read_sector(drive, view, offset, sector))
       found[offset] = digest_of_sector(sector);
@@ -40,31 +39,7 @@ SectorDigests read_sectors(const Drive& drive, View view, auto offsets) {
   return found;
 }
 
-// Partition tables, LVM and the usual file systems have their ids in the first three sectors.
-std::vector<uint64_t> telling_offsets(uint64_t bytes) {
-  std::vector<uint64_t> offsets{0, kSectorBytes, 2 * kSectorBytes};
-  const uint64_t others = SectorWatch::kRecent - offsets.size();
-  for (uint64_t index = 1; index <= others; ++index)
-    offsets.push_back(bytes / kSectorBytes * index / (others + 1) * kSectorBytes);
-  return offsets;
-}
-
 }  // namespace
-
-// A file or a block device is sampled through its descriptor when the VM moves.
-Result<> read_sectors_before_boot(const Exports& qemu) {
-  BigLock lock(qemu);
-  if (!block_layer::awaits_boot()) return {};
-  for (const Drive& drive : PF_TRY(block_layer::drives(qemu))) {
-    const auto& [traits, file, _] = drive.images[0];
-    if (drive.top == nullptr || file || !traits.is_writable || traits.is_shared ||
-        !block_layer::are_writes_watched(drive.top->node))
-      continue;
-    block_layer::assume_written(
-        drive.top->node, read_sectors(drive, View::kStorages, telling_offsets(drive.traits.bytes)));
-  }
-  return {};
-}
 
 Result<> note_sectors_at_source(const Exports& qemu, bool has_fragile_image, Traits::Disks& disks) {
   return for_each_drive(qemu, disks, [&](const Drive& drive, DiskTraits& disk) {
@@ -88,9 +63,8 @@ Result<> read_sectors_at_destination(const Exports& qemu, const Traits::Disks& s
   std::ranges::copy_if(sources, std::inserter(wanted, wanted.end()), is_wanted);
   return for_each_drive(qemu, wanted, [&](const Drive& drive, const DiskTraits& source) {
     SectorDigests& own = disks.at(drive.address).sectors;
-    const auto offsets = source.sectors | std::views::keys;
-    if (source.is_copied) own = read_sectors(drive, View::kGuests, offsets);
-    if (has_same_layout(source, drive)) own = read_sectors(drive, View::kStorages, offsets);
+    if (source.is_copied) own = read_sectors(drive, View::kGuests, source.sectors);
+    if (has_same_layout(source, drive)) own = read_sectors(drive, View::kStorages, source.sectors);
   });
 }
 

@@ -3,12 +3,8 @@
 #include "base/traits.h"
 #include "vmm/qemu/hooks/exports.h"
 
-// Finds and compares DiskTraits::sectors. These take the big lock.
+// Fills in DiskTraits::sectors in the pause. These take the big lock.
 namespace pageferry::qemu {
-
-// Reads a few sectors of each writable volume that nothing else could tell from another, since the
-// guest may never write it. It does so only if the guest has yet to start, and so cannot freeze.
-Result<> read_sectors_before_boot(const Exports& qemu);
 
 // For a source that has written all that it will. It reads nothing from the storage. With
 // `has_fragile_image`, the QEMU of a failed move may have written an image's tables unseen.

@@ -282,10 +282,6 @@ void watch_mirror(BlockDriverState* source, BlockDriverState* target) {
 
 void set_memory_is_arriving(bool is_arriving) { memory_is_arriving = is_arriving; }
 
-bool are_writes_watched(BlockDriverState* image) {
-  return find_below(image, /*must_be_storage=*/true) != nullptr;
-}
-
 SectorDigests written_sectors(BlockDriverState* image) {
   const Watched* watched = find_below(image, /*must_be_storage=*/true);
   return watched != nullptr ? watched->own.known() : SectorDigests();

@@ -19,8 +19,7 @@ void watch_mirror(BlockDriverState* source, BlockDriverState* target);
 // page that has yet to arrive. It needs no lock.
 void set_memory_is_arriving(bool is_arriving);
 
-// These are about the file or the volume below that image, and take offsets there.
-bool are_writes_watched(BlockDriverState* image);
+// Of the file or the volume below that image, by their offsets there.
 SectorDigests written_sectors(BlockDriverState* image);
 void assume_written(BlockDriverState* image, const SectorDigests& sectors);
 // Of the target of that image's latest mirror, by their offsets on the guest's disk.
