@@ -34,7 +34,7 @@ All calls are in `src/fleet/planner/nova`. This list is for whoever checks them 
 | `GET /servers/detail?all_tenants=1&host=H` lists all projects' instances there. Without the right, Nova drops the filter and the fields `OS-EXT-SRV-ATTR:*` silently, so an instance without them is an error | Ref `servers.inc` | Seen with the right, recalled without |
 | That list leaves soft-deleted instances out, unless it has `soft_deleted=1` | `db/main/api.py`, `instance_get_all_by_filters_sort` | Read and seen |
 | An instance shows `locked`, but not by whom. The filter `locked_by` takes `admin` and `owner`. An administrator of the instance's own project locks as its owner. Only an administrator can undo an administrator's lock, or act on a locked instance | `compute/api.py`, `lock` and `check_instance_lock`; `api/openstack/compute/lock_server.py` | Read, and the filters are seen |
-| The actions `lock`, with `locked_reason`, and `unlock` work in any state, and an administrator's lock replaces the owner's. `restore` heeds a lock. `snapshot` and the reclaiming of a soft-deleted instance do not | `compute/api.py`; `compute/manager.py`, `_reclaim_queued_deletes` | Read |
+| The actions `lock`, with `locked_reason`, and `unlock` work in any state, and an administrator's lock replaces the owner's. `restore` heeds a lock. `snapshot` and the reclaiming of a soft-deleted instance do not | `compute/api.py`; `compute/manager.py`, `_reclaim_queued_deletes` | Read. Both actions are seen on a soft-deleted instance |
 | A filtered list of instances or migrations [leaves out a cell that fails](../bugs/fleet/failing-cell-passed-for-an-empty-host.md), and still answers 200 | `compute/multi_cell_list.py` | Read. With the cell's grant revoked, Zed gave 500 for both lists, and `UNKNOWN` for the service |
 | A page is full exactly if it has `servers_links`. The next has `marker=` the last id | `api/openstack/common.py`, `_get_collection_links` | Read and seen |
 | `OS-EXT-SRV-ATTR:instance_name` is libvirt's name, and `:host` is the service's host | Ref `servers.inc` | Seen |

@@ -15,6 +15,8 @@ A tenant's own lock is left alone, since ours would replace it. Ours follows if 
 | Take the grant back | The reboot agent of fa98b1fa, and any that asks only once, would reboot all the same |
 | Lock it once it is soft-deleted | Chosen. It touches only an instance that would be lost |
 
+On a real Zed with soft deletion, the lock came 0.3 s after the deletion had ended. It was off after the reboot, and the restore then worked. That a lock refuses a restore is only read from Nova's source.
+
 **What is left.** A restore that follows the deletion, or the tenant's own unlock, within one round of errands still finds no lock. That is about a second, or longer while Nova is slow or no planner is in office. Before, it was the whole patch. An administrator's restore passes any lock.
 If you go back to a planner of fa98b1fa while a host has its grant, the lock stays until you take it off.
 
