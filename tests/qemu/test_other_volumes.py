@@ -213,3 +213,13 @@ def test_a_volume_that_was_filled_while_its_vm_waited_to_boot_moves(rig, a, b):
     vm.await_counting()
     Counting(rig, b, QEMU, *options, incoming=True)
     assert move(a, b) == "completed"
+
+
+def test_a_copy_of_an_image_that_was_cut_short_and_grown_again_is_accepted(rig, a, b):
+    (ours := rig.directory / "ours").write_bytes(bytes(16 * MiB))
+    vm = Counting(rig, a, QEMU, *raw(ours))
+    write(vm, 12 * MiB)
+    for size in 8 * MiB, 32 * MiB:
+        vm.monitor.execute("block_resize", {"device": "disk", "size": size})
+    Counting(rig, b, QEMU, *raw(shutil.copy2(ours, rig.directory / "theirs")), incoming=True)
+    assert move(a, b) == "completed"

@@ -236,6 +236,19 @@ void watch_nodes_around(const char* command_name) {
   });
 }
 
+// That changes a volume without a write. It is so rare that all volumes may as well begin anew.
+void forget_sectors_after_resize() {
+  static QmpHandler* original = nullptr;
+  QmpCommand* command = hook->find_command(hook->commands, "block_resize");
+  if (command == nullptr) return;
+  original = std::exchange(command->handler, [](void* arguments, void* answer, QemuError** error) {
+    original(arguments, answer, error);
+    for (Watched* watched : std::span(hook->watched).first(hook->count)) {
+      if (watched->is_storage) watched->own.clear();
+    }
+  });
+}
+
 }  // namespace
 
 Result<> watch_writes() {
@@ -248,6 +261,7 @@ Result<> watch_writes() {
   hook = made.release();
   watch_nodes_around<0>("blockdev-add");
   watch_nodes_around<1>("device_add");
+  forget_sectors_after_resize();
   watch_present_nodes();
   return {};
 }
