@@ -41,6 +41,12 @@ void WriteCounts::handle_written(ChunkIndex chunk, BlockMask blocks) {
 
 void WriteCounts::end_round() {
   const bool misled = have_misled();
+  const unsigned least = ceiling_ + 1;
+  least_hot_chance_ =
+      round_.before[least] == 0
+          ? 1
+          : static_cast<double>(round_.fresh_hits[least] + round_.quiet_hits[least]) /
+                static_cast<double>(round_.before[least]);
   Round next{.before = round_.before};
   for (unsigned count = 0; count <= kMostCount; ++count) {
     uint64_t hits = round_.fresh_hits[count] + round_.quiet_hits[count];

@@ -26,6 +26,8 @@ class WriteCounts {
   void end_round();
 
   BlockMask hot(ChunkIndex chunk) const;
+  // Of the blocks that were only just hot, the share that the latest round found written.
+  double least_hot_chance() const { return least_hot_chance_; }
   // Call this between rounds.
   void raise_ceiling();
 
@@ -61,6 +63,7 @@ class WriteCounts {
   uint32_t rounds_ = 0;
   uint32_t halvings_ = 0;
   unsigned ceiling_ = 1;
+  double least_hot_chance_ = 1;
 };
 
 }  // namespace pageferry

@@ -46,6 +46,14 @@ TEST_F(WriteCountsTest, ARisingCeilingLetsTheColdestBlocksGoFirst) {
   EXPECT_EQ(counts_.hot({kWindowChunks}), 0);
 }
 
+TEST_F(WriteCountsTest, TellsHowOftenTheBlocksJustOverTheCeilingAreWritten) {
+  round(0b1'1111);
+  round(0b0'1111);
+  EXPECT_EQ(counts_.least_hot_chance(), 1);
+  round(0b1'0001);
+  EXPECT_EQ(counts_.least_hot_chance(), 0.25);
+}
+
 TEST_F(WriteCountsTest, ABlockThatIsAlwaysWrittenStaysHotWhileOneThatHasStoppedCools) {
   for (int rounds = 0; rounds < 40; ++rounds) round(0b11);
   for (int rounds = 0; rounds < 40; ++rounds) {
