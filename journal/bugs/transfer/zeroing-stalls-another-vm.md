@@ -1,13 +1,20 @@
-# Zeroing 1 GiB pages for one VM stalls the faults of another
+# Zeroing 1 GiB pages for one VM stalled the faults of another
 
-**Open.** No fix has been tried.
+**Partly fixed.** No page is begun while another arriving VM may fault, within the bounds below.
 
-Found by an independent test, whose figures these are. They were not measured again.
+Found by an independent test.
 
-**How it shows.** A VM on 2 MiB pages is in postcopy while VMs on 1 GiB pages are ordered to the same host. Its slowest fault rose from 2.5 ms to between 49 and 106 ms, and its p99 from 1.6 ms to between 6.5 and 18 ms. The agent reported at most 18 ms, so `status` misses most of it.
+**How it showed.** A VM on 2 MiB pages was in postcopy while VMs on 1 GiB pages were ordered to the same host. Its slowest fault rose from 2.5 ms to between 30 and 106 ms, of which the agent reported less.
 
-**Cause.** `PageAllocator` zeroes on four threads, and does not yield to a postcopy. The faults probably wait for hugetlb's hashed fault mutex, which the kernel holds while it zeroes a page. That was not traced.
+**Cause.** `PageAllocator` zeroes on four threads, and did not yield to a postcopy. The faults probably wait for hugetlb's hashed fault mutex, which the kernel holds while it zeroes a page. That was not traced in the kernel, but the stalls go when the zeroing does.
 
-**A fix to try.** Zero no 1 GiB page while another VM on the host is paused or in postcopy, unless a paused VM needs that page. The source's prefaulting of untouched pages may need the same rule.
+**Fix.** `ZeroingTurns` makes each page of 1 GiB wait while another arriving VM has announced its pause, is paused, or is in postcopy. A move that is in line also waits for one whose long passes are over. [The decision](../../decisions/faults-wait-for-nobody-else.md) has the figures.
 
-**Test.** There is none. The bug shows only as a time, on quiet cores and with several free 1 GiB pages. Since the cause is a guess, no count is known that would fail exactly while the bug is there.
+**Cost.** Such a VM's precopy stands still meanwhile, where it had a sixteenth of the link.
+
+**What is left.**
+- Up to four pages that were begun just before the pause are finished during it.
+- No VM is starved, so zeroing goes on beside a postcopy that has got no further for 10 s, or has outlasted 10 s and eight times its VM's time on the wire. A VM that is paused itself, as for a `retry`, waits for none.
+- A source maps all pages of a leaving VM, and the kernel then zeroes those that the guest has never touched. That does not yield. It takes a VM on 1 GiB pages without preallocation, on a host that also receives one.
+
+**Tests.** `Limits.NoGiganticPageIsZeroedDuringAnotherVmsPostcopy` and `Limits.APostcopyThatCrawlsDoesNotKeepGiganticPagesFromBeingZeroed` run the driver in the simulator. `ZeroingTurnsTest` has each bound.
