@@ -221,22 +221,23 @@ def test_a_task_that_begins_after_an_errand_has_listed_its_instance_holds_the_re
 
 def test_an_instance_that_is_soft_deleted_under_a_grant_is_locked_until_the_reboot(cloud):
     nova, plane = cloud.nova, cloud.plane
-    deleted, kept, owned = (nova.add_server(f"instance-{n}", "b", **STOPPED) for n in (2, 3, 4))
+    deleted, kept, owned, twice = (nova.add_server(f"db{n}", "b", **STOPPED) for n in range(4))
     plane.ask(*ROLLOUT, "--detach")
     await_grant(cloud.b)
     with nova.lock:
         nova.lock_server(owned, by="owner")
-        for its_id in (deleted, owned):
+        for its_id in (deleted, owned, twice):
             nova.servers[its_id]["status"] = "SOFT_DELETED"
-    wait_until(lambda: nova.lockers.get(deleted) == "admin", "the lock", every=0.1)
+    wait_until(lambda: {deleted, twice} <= set(nova.lockers), "the locks", every=0.1)
+    nova.lock_server(twice, by="admin")
     fail_over(plane)
     await_grant(cloud.b)
-    assert nova.lockers == {deleted: "admin", owned: "owner"}
+    assert nova.lockers == {deleted: "admin", owned: "owner", twice: "admin"}
     assert not nova.servers[kept]["locked"]
 
     patch(cloud.b)
     cloud.await_service("b", "enabled")
-    assert nova.lockers == {owned: "owner"}
+    assert nova.lockers == {owned: "owner", twice: "admin"}
 
 
 def test_a_drain_fails_if_nova_keeps_the_record_of_an_instance_that_has_left(cloud):

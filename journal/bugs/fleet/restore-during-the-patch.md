@@ -5,6 +5,7 @@
 **Cause.** A stopped instance holds no grant up. Its tenant soft-deletes it during the patch, and then restores it. Nova clears the time of the deletion, the host refuses the start, and Nova's next round reclaims the instance with its disks.
 
 **Fix.** While a host may refuse starts, each errand locks its instances that a refused start would harm. Nova then refuses the restore before it changes anything. The lock's reason marks it as ours, so no planner has to remember it. A host that has rebooted stays out until those locks are off, and they are taken off before its service is enabled.
+A review of this fix saw that an administrator's lock on top of ours keeps our reason, so we would have taken it off. If Nova's list of actions has two locks since the last unlock, the lock now stays, and only its reason changes.
 A tenant's own lock is left alone, since ours would replace it. Ours follows if the tenant takes that off. A lock that fails is logged, and does not hold the reboot, which ends the danger too.
 
 | option | verdict |

@@ -26,4 +26,4 @@ A VM that was shut down while its order came too late to be obeyed also counted 
 
 **What stays.** If the order goes with its connection or its planner instead, nothing proves that no move began, since the source's disk may have missed one. The answer is also still "may have been lost" if the domain arrives paused and its libvirtd restarts, if the address is neither in the destination's certificate nor the one that it calls from, or if no planner saw the precopy and disks were copied for over a minute before it. Nothing else ties a QEMU there to this move, and a namesake must not pass for it. The source's own `status` says `unknown`, which is true.
 
-**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` was expected to fail, and now passes.
+**Tests.** `UnheardEnd.*`, and in [test_domain_fates.py](../../../tests/libvirt/test_domain_fates.py) `test_an_order_that_cannot_reach_a_stopped_libvirtd_has_failed` and `test_a_drain_asks_the_destination_if_no_agent_has_heard_the_end_of_qemus_move`. `test_a_domain_that_has_arrived_unseen_by_both_agents_is_not_called_lost` was expected to fail, and now passes. It now waits until both agents report again before it asks, and so no longer covers a drain that is asked while the destination is still unheard. That drain says "may have been lost", which is all that anybody knows then, and a later one takes it back: `UnheardEnd.IsNoLossIfAQemuThatIsJustOlderThanTheMoveHasTheDomain` has that order. With the wait, the test still fails on fa98b1fa.

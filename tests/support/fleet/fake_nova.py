@@ -62,7 +62,7 @@ class FakeNova(contextlib.AbstractContextManager):
     def __init__(self):
         self.services, self.servers, self.migrations, self.spoilt = {}, {}, [], {}
         self.changes, self.token, self.rules = [], "token-7c1", None
-        self.lockers = {}
+        self.lockers, self._locks = {}, []
         self.is_cell_down = lambda path, query: False
         self.delay = lambda path: None
         self.lock, self._beats = threading.RLock(), itertools.count()
@@ -94,6 +94,7 @@ class FakeNova(contextlib.AbstractContextManager):
     def lock_server(self, its_id, by):
         """`by` is "owner" or "admin"."""
         self.lockers[its_id] = by
+        self._locks.insert(0, (its_id, "lock"))
         self.servers[its_id] |= dict(locked=True)
 
     def moving(self):
@@ -201,6 +202,7 @@ class FakeNova(contextlib.AbstractContextManager):
                 return 202, b""
             case ["action"] if "unlock" in body:
                 self.lockers.pop(its_id, None)
+                self._locks.insert(0, (its_id, "unlock"))
                 server |= dict(locked=False, locked_reason=None)
                 return 202, b""
             case ["action"] if server[TASK]:
@@ -215,7 +217,9 @@ class FakeNova(contextlib.AbstractContextManager):
             case ["migrations", _, "action"]:
                 return 202, b""
             case ["os-instance-actions"]:
-                return 200, recorded("actions")
+                others = recorded("actions")["instanceActions"]
+                locks = [_like(others[0], action=it) for of, it in self._locks if of == its_id]
+                return 200, {"instanceActions": locks + others}
             case ["os-instance-actions", _]:
                 return 200, recorded("action without a host")
         return 400, {"badRequest": {"message": "Invalid input"}}

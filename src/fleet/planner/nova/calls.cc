@@ -130,6 +130,17 @@ std::string why_it_stayed(Api& api, const std::string& instance) {
   return fmt::format("Nova has left it here; see `openstack server event list {}`", instance);
 }
 
+// Nova keeps a lock's reason if the instance is locked again without one.
+Result<bool> is_locked_twice(Api& api, const std::string& instance) {
+  int locks = 0;
+  const std::string path = path_of(instance) + "/os-instance-actions";
+  for (const Json& action : PF_TRY(get_part(api, path, "instanceActions"))) {
+    if (text_in(action, "action") == "unlock") break;
+    if (text_in(action, "action") == "lock") ++locks;
+  }
+  return locks > 1;
+}
+
 }  // namespace
 
 Result<NovaServices> list_services(Api& api) { return services_with(api, ""); }
@@ -180,8 +191,11 @@ Result<std::vector<NovaInstance>> take_last_look(Api& api, const NovaLastLook& l
 }
 
 Result<> set_locked(Api& api, const std::string& instance, bool locked) {
-  const Json action =
-      locked ? Json{{"lock", {{"locked_reason", kOurReasonToLock}}}} : Json{{"unlock", nullptr}};
+  Json action = {{"unlock", nullptr}};
+  if (locked || PF_TRY(is_locked_twice(api, instance))) {
+    const char* reason = locked ? kOurReasonToLock : "it was also locked during its host's patch";
+    action = {{"lock", {{"locked_reason", reason}}}};
+  }
   PF_TRY(api.post(path_of(instance) + "/action", action));
   return {};
 }

@@ -18,7 +18,8 @@ Result<std::vector<NovaInstance>> list_instances(Api& api, const std::string& ho
 // With as few calls as can be: it stops once it has as many as the cell expects, and does not find
 // out who has locked one.
 Result<std::vector<NovaInstance>> take_last_look(Api& api, const NovaLastLook& look);
-// A tenant cannot undo this lock. Its reason marks it as ours.
+// A tenant cannot undo this lock. Its reason marks it as ours. If somebody has locked the
+// instance too, taking ours off changes only that reason.
 Result<> set_locked(Api& api, const std::string& instance, bool locked);
 // Those from or to that host that are not over, unless their instances have been deleted.
 Result<std::vector<NovaMigration>> list_migrations(Api& api, const std::string& host);

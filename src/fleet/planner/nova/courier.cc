@@ -100,8 +100,8 @@ Result<> Courier::unlock_ours(const Trip& trip, std::span<NovaInstance> instance
   for (NovaInstance& instance : instances) {
     auto call = [&] { return set_locked(api_, instance.id, false); };
     if (!instance.is_locked_by_us || !PF_TRY(change(trip, NovaChange::kUnlock, call))) continue;
-    log::info("unlocked in Nova", {{"instance", instance.id}});
-    instance.is_locked = instance.is_locked_by_us = false;
+    log::info("took our lock off in Nova", {{"instance", instance.id}});
+    instance.is_locked_by_us = false;
   }
   return {};
 }
