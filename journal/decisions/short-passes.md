@@ -1,7 +1,7 @@
 # Short passes
 
 > **Partly replaced.** What is set aside is now found by sampling, and the pause waits for the rest more readily. See
-> [precopy-order](precopy-order.md).
+> [precopy-order](precopy-order.md). Hot blocks are now found [by counts](coldest-first.md).
 
 **Problem.** A database that dirties memory at four fifths of the link's rate converges, but each pass is only a little
 shorter than the last. Precopy used to stop there, with a few hundred milliseconds of bytes left, and all vCPUs then
