@@ -127,9 +127,10 @@ def test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh(rig, a,
         assert leaving.count() != before
 
 
-def retry_after_a_death_at_the_mark(rig, a, b, to, is_booted=False):
+def retry_after_a_death_at_the_mark(rig, a, b, to, is_booted=False, first_lacks_a_device=False):
     """Returns whether that completes."""
     options = "-drive", f"file={create(image := rig.directory / 'disk')},if=virtio"
+    options += "-device", "virtio-rng-pci,addr=7"
     switch = on_storage(rig, image, b, "slow to flush")
     with loaded(rig, a, b, QEMU, options) as (leaving, arriving, move, relay):
         kill(leaving, a)
@@ -142,6 +143,12 @@ def retry_after_a_death_at_the_mark(rig, a, b, to, is_booted=False):
         a.wait(move, lambda now: now.waiting_for.startswith("retry or abandon"))
         if is_booted:
             end(stopped(rig, rig.host("d"), QEMU, *options))
+        if first_lacks_a_device:
+            unfit = Counting(rig, to, QEMU, *options[:2], incoming=True)
+            a.retry(move, None if to is b else to)
+            unfit.process.wait()
+            a.wait(move, lambda now: now.waiting_for.startswith("retry or abandon"))
+            wait_until(lambda: not to.vms(), "that QEMU to be forgotten")
         second = Counting(rig, to, QEMU, *options, incoming=True)
         a.retry(move, None if to is b else to)
         now = a.wait(move, lambda now: now.outcome or "is stale" in second.log.read_text())
@@ -156,6 +163,10 @@ def test_nor_does_it_bar_a_retry_there(rig, a, b, is_booted):
 @pytest.mark.parametrize("is_booted", [False, True])
 def test_a_death_at_the_mark_bars_no_retry_on_another_host(rig, a, b, is_booted):
     assert retry_after_a_death_at_the_mark(rig, a, b, rig.host("c"), is_booted) != is_booted
+
+
+def test_the_proof_of_a_death_at_the_mark_outlasts_a_retry_that_fails_at_its_load(rig, a, b):
+    assert retry_after_a_death_at_the_mark(rig, a, b, b, first_lacks_a_device=True)
 
 
 @known_issue("a host that loses power between its mark and the guest's start leaves no proof")

@@ -15,8 +15,9 @@ Found by an independent tester. A VM had two disks, and writes to the second hun
 **The third,** for a `retry`, whose VMM is at the destination. The agent there has that proof in its history, and now passes it on in the next attempt's ledger. We had thought that the source would have to send it. `Hello.after` names the attempt, but is no proof: a `take-back` on a false word sets it too.
 
 **The fourth,** for a `retry --to` another host. The source has that proof in its ledger, and from version 11 of the wire its `Hello` names the attempt. That costs 8 bytes.
+Its tester found that a retry which failed at its load replaced the proof, though it had marked nothing. The source now replaces a proof only for an attempt that it has handed the VM, and a destination prefers the source's proof to its own history.
 
 **What is left.** A destination that loses power there, or a boot that dies there, leaves no proof, and no fix is possible: a death just before the guest's first instruction and one just after it leave the same bytes on the storage. So the fence has to refuse a sound copy or admit a stale one.
-An agent of fa98b1fa passes no proof on, and a proof covers one attempt, so two destinations that die there in a row still bar a third. In each case the copy is kept, and removing the mark frees it.
+An agent of fa98b1fa passes no proof on, and a proof covers one attempt, so a second destination that is handed the VM and fails too still bars a third. So does one that dies there without the source hearing of it, if an earlier attempt has failed. In each case the copy is kept, and removing the mark frees it.
 
-**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/fence/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` and the three after it, of which one is expected to fail, in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.
+**Tests.** `test_a_qemu_that_is_killed_at_its_second_disk_has_not_marked_the_first` in [test_fence_waits.py](../../../tests/fence/test_fence_waits.py), `test_a_qemu_that_is_killed_between_two_marks_leaves_its_source_fresh` and the four after it, of which one is expected to fail, in [test_fence_gaps.py](../../../tests/fence/test_fence_gaps.py), and `AProofThatADestinationNeverRanClearsItsSourceOfThatRunAlone`.

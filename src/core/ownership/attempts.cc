@@ -56,6 +56,7 @@ void follow_attempt(AttemptId after, const std::optional<Move>& saved, Ledger& l
   inherit_marks(saved.value_or(Move()), ledger);
   ledger.marks().source_keeps_vm = 1;
   ledger.marks().failed_attempt = after;
+  if (ledger.never_ran() != AttemptId{}) return;  // The source has said which attempt counts.
   // One that has yielded to an operator or to the source's ending may have begun a resume.
   if (saved && saved->attempt == after && saved->has_stayed() && saved->awaits_last_word() &&
       !saved->source_has_ended)
