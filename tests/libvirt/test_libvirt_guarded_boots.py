@@ -152,6 +152,18 @@ def test_a_tunnelled_departure_counts_though_the_host_is_connected_to_another_li
     domain.start(alpha)
 
 
+def test_a_tunnel_at_another_port_is_not_taken_for_one_to_the_only_host_at_the_usual(rig):
+    other, alpha, beta = hooked(cloud := Cloud(rig), "other", "alpha", "beta")
+    with open(beta.folder / "etc/libvirt/libvirtd.conf", "a") as settings:
+        settings.write('\ntcp_port = "16600"\n')
+    beta.kill_libvirtd(), beta.start_libvirtd()
+    beta.uri = "qemu+tcp://beta:16600/system"
+    domain = BareDomain(cloud, network_disk(cloud), PRIVATE).start(alpha)
+    alpha.virsh("-c", other.uri, "list")
+    domain.move(alpha, beta, *TUNNELLED)
+    domain.assert_is_refused(alpha, RUNS_THERE)
+
+
 @pytest.mark.parametrize("flags", [(), TUNNELLED], ids=["direct", "tunnelled"])
 def test_a_departure_counts_that_the_sources_agent_has_missed(rig, flags):
     alpha, beta = hooked(cloud := Cloud(rig), "alpha", "beta")

@@ -28,8 +28,10 @@ Known from a review, and listed as a limit of the design, which it is not. A dom
 | A record without an address for a tunnel | Nobody could deny the domain, so each later start of an unfenced one would need an operator's word |
 | The destination tells the source | It does not know a tunnel's source, and its word would race with a boot at the source |
 
+**A bug in that,** which its tester found. A lone guess was trusted unasked. So a tunnel at another port, beside one connection to a third host's libvirtd, left a record of the wrong host, and that kept the hook from noting the right one. Each guess is now asked, only a host that says that it runs the domain gives more than a lead, and the hook's note replaces such a lead.
+
 It costs a look at one folder every 2 s, and one `grep` of the domain's log as a QEMU ends. An unfenced domain that has left while its host's agent was stopped does not start there until the agent runs.
 
 **What is left.** Without the package's hook, or with the adapter of fa98b1fa, a move that the agent misses leaves no note.
 
-**Tests.** `test_a_departure_by_qemus_own_migration_counts` and the three after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and `LibvirtPeers`.
+**Tests.** `test_a_departure_by_qemus_own_migration_counts` and the four after it in [test_libvirt_guarded_boots.py](../../../tests/libvirt/test_libvirt_guarded_boots.py), and `LibvirtPeers`.

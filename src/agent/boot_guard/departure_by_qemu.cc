@@ -39,15 +39,16 @@ Candidate::Says ask_if_it_has(const Host& host, const Candidate& candidate,
 }
 
 Candidate find_destination(const Host& host, const std::string& vm, Ticket ticket,
-                           std::span<const std::string> addresses) {
+                           const vmm::Destinations& destinations) {
+  const std::vector<std::string>& addresses = destinations.addresses;
   std::vector<Candidate> all(std::min(addresses.size(), kMostAddresses));
   run_side_by_side(all.size(), [&](size_t index) {
     const wire::Hello question = question_form::question_by_nobody(vm, ticket);
     const Result<std::string> peer = find_agent_at(host, question, addresses[index]);
     Candidate& one = all[index] = {addresses[index], peer.value_or(addresses[index])};
-    if (peer)
-      one.says =
-          all.size() == 1 ? Candidate::Says::kItMayHaveIt : ask_if_it_has(host, one, question);
+    if (!peer) return;
+    one.says =
+        destinations.are_guessed ? ask_if_it_has(host, one, question) : Candidate::Says::kItRuns;
   });
   return std::ranges::min(all, {}, &Candidate::says);
 }
@@ -57,15 +58,14 @@ Candidate find_destination(const Host& host, const std::string& vm, Ticket ticke
 // Whether the domain has a fence is left to the boot, which can look. A destination where no agent
 // answers may have none, and would then refuse that boot for ever. So it is only a lead.
 Result<> record(Host& host, const std::string& vm, vmm::Departure departure,
-                std::span<const std::string> addresses) {
+                const vmm::Destinations& destinations) {
   using enum vmm::Departure::Refuses;
-  if (addresses.empty()) return {};
-  const Candidate destination = find_destination(host, vm, departure.ticket, addresses);
+  if (destinations.addresses.empty()) return {};
+  const Candidate destination = find_destination(host, vm, departure.ticket, destinations);
   if (host.is_stopping) return fail("the agent is stopping");
-  if (destination.says == Candidate::Says::kItIsNotThere) return {};
   departure.peer = destination.peer;
   departure.address = join_host_port(destination.address, host.config.link.urgent_port);
-  departure.refuses = destination.says == Candidate::Says::kNothing ? kIfItRuns : kUnlessFenced;
+  departure.refuses = destination.says == Candidate::Says::kItRuns ? kUnlessFenced : kIfItRuns;
   departure.began_unix_ms = std::min<uint64_t>(departure.began_unix_ms, unix_ms());
   return host.departures.note(vm, std::move(departure), /*is_picked_up=*/false);
 }
@@ -74,8 +74,11 @@ Result<> record(Host& host, const std::string& vm, vmm::Departure departure,
 Result<> record(Host& host, const vmm::UnheardDeparture& note) {
   const std::optional<Departures::Filed> known =
       PF_TRY(host.departures.find(note.domain()).known());
-  if (!known || known->departure.began_unix_ms < note.departure.began_unix_ms)
-    PF_TRY(record(host, note.vm, note.departure, note.addresses));
+  // The hook sees connections at any port, so its guesses are better than the agent's.
+  const bool is_a_guess =
+      known && known->departure.move == note.departure.move && known->departure.is_lead();
+  if (!known || is_a_guess || known->departure.began_unix_ms < note.departure.began_unix_ms)
+    PF_TRY(record(host, note.vm, note.departure, note.destinations));
   return host.departures.forget(note);
 }
 

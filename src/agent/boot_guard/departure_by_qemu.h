@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 
 #include "agent/host/host.h"
@@ -10,10 +9,10 @@
 // a few seconds.
 namespace pageferry::departure_by_qemu {
 
-// `departure` has the move, its time and the ticket. The destination is the one address, or else
-// the one among them whose agent has the domain.
+// `departure` has the move, its time and the ticket. The record is only a lead unless an agent has
+// answered at the destination, and, if that is a guess, has said that it runs the domain.
 Result<> record(Host& host, const std::string& vm, vmm::Departure departure,
-                std::span<const std::string> addresses);
+                const vmm::Destinations& destinations);
 
 // The same from a note of the hook's, which is then removed.
 Result<> record(Host& host, const vmm::UnheardDeparture& note);

@@ -69,9 +69,10 @@ void QemuDepartures::update(const vmm::Facts& facts, const Domains::Live& domain
     const vmm::Departure departure{.move = move_of(*last),
                                    .ticket = domain.ticket,
                                    .began_unix_ms = static_cast<uint64_t>(last->started_unix_ms)};
-    const std::vector<std::string> addresses =
-        last->destination.empty() ? find_libvirt_peers() : std::vector{last->destination};
-    warn_unless(departure_by_qemu::record(host_, domain.vm, departure, addresses), domain.vm);
+    const vmm::Destinations to = last->destination.empty()
+                                     ? vmm::Destinations{find_libvirt_peers(), /*are_guessed=*/true}
+                                     : vmm::Destinations{{last->destination}};
+    warn_unless(departure_by_qemu::record(host_, domain.vm, departure, to), domain.vm);
   } else if (record.is_found() && facts.stopped_unix_ms == 0 &&
              domains_.has_started_since(domain, left_unix_ms)) {
     host_.departures.note_unseen_return(vmm::departure_record::vm_of(record->entry),

@@ -8,7 +8,7 @@
 namespace pageferry::vmm {
 namespace {
 
-// The entry is "~UUID", and its text "MOVE UNIX_MS ADDRESS,ADDRESS NAME".
+// The entry is "~UUID", and its text "MOVE UNIX_MS ADDRESS NAME". Guesses are "?ADDRESS,ADDRESS".
 UnheardDeparture parse(const std::string& entry, const std::string& text) {
   UnheardDeparture note{.entry = entry,
                         .departure = {.refuses = Departure::Refuses::kUnlessFenced}};
@@ -16,8 +16,10 @@ UnheardDeparture parse(const std::string& entry, const std::string& text) {
   std::string addresses, name;
   words >> note.departure.move >> note.departure.began_unix_ms >> addresses;
   std::getline(words.ignore(), name);
-  std::istringstream list(addresses);
-  for (std::string address; std::getline(list, address, ',');) note.addresses.push_back(address);
+  note.destinations.are_guessed = addresses.starts_with('?');
+  std::istringstream list(addresses.substr(note.destinations.are_guessed ? 1 : 0));
+  for (std::string address; std::getline(list, address, ',');)
+    note.destinations.addresses.push_back(address);
 
   const std::string uuid = entry.substr(1);
   const bool is_plain = validate_vm_name(name).has_value();

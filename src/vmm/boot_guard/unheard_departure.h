@@ -13,13 +13,18 @@
 // into a record.
 namespace pageferry::vmm {
 
+// Where QEMU's own migration has taken a domain, by IP address.
+struct Destinations {
+  std::vector<std::string> addresses;
+  // A tunnel names none, so these are hosts that libvirtd may have called. Otherwise there is one.
+  bool are_guessed = false;
+};
+
 struct UnheardDeparture {
   std::string entry;
   std::string vm;       // As the domain's QEMU presents it, like the ticket of the next.
   Departure departure;  // It has neither a peer nor an address.
-  // The destination's IP address is among these. If there are several, libvirtd had connections to
-  // them all.
-  std::vector<std::string> addresses;
+  Destinations destinations;
 
   DomainId domain() const;
 
