@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/link/flow.h"
+
 namespace pageferry {
 namespace {
 
@@ -110,6 +112,41 @@ TEST_F(LinkSchedulerTest, LateNewsOfAMigrationThatHasEndedDoesNotCloseTheWindowO
 TEST_F(LinkSchedulerTest, GivesPostcopyMoreThanPrecopy) {
   auto wins = contend({bid_of(1, 8, kPostcopy), bid_of(2, 8, kPrecopy)}, 100ms);
   EXPECT_NEAR(1.0 * wins[0] / wins[1], 4, 0.2);
+}
+
+constexpr Duration kRoundTrip = 400us;
+
+// The time on the link of what precopy has in flight at most, beyond the path's and the hosts' own
+// time, if those have taken so long over every frame.
+Duration spare_window(Duration in_hosts, bool may_fault) {
+  LinkScheduler link(kRate, kBound);
+  Flow flow({1}, link);
+  Instant now{1h};
+  if (may_fault) link.postcopies().handle_progress({2}, 1, now);
+  auto bid = [&] { return flow.bid({8}, Priority::kPrecopy, kChunkBytes, false, now); };
+  flow.handle_greeting(kRoundTrip);
+  for (int frames = 0; frames < 1000; ++frames) {
+    Slot slot = bid().value();
+    now = slot.booking.ends() + kRoundTrip + in_hosts;
+    flow.handle_ack(slot, slot.booking.time + in_hosts, now);
+  }
+  uint64_t bytes = 0;
+  for (Instant end = now + 4 * kRoundTrip + in_hosts; now < end; now += 1us)
+    bytes += bid() ? kChunkBytes : 0;
+  return kRate.time_for(bytes) - kRoundTrip - in_hosts;
+}
+
+TEST(WindowOfSlowHosts, HasRoomForOneMoreLongFrameAtMost) {
+  const Duration frame = kRate.time_for(kMaxBatchBytes), chunk = kRate.time_for(kChunkBytes);
+  for (Duration in_hosts : {500us, 2000us}) {
+    Duration more = spare_window(in_hosts, false) - spare_window(0us, false);
+    EXPECT_GT(more, frame - chunk);
+    EXPECT_LT(more, frame + 2 * chunk);
+  }
+}
+
+TEST(WindowOfSlowHosts, HasNoSuchRoomWhileAVmCanFault) {
+  EXPECT_LT(spare_window(500us, true), 3 * kRate.time_for(kChunkBytes));
 }
 
 }  // namespace
