@@ -4,10 +4,11 @@ namespace pageferry {
 
 // For a few KiB, a CleanRange frees more memory than any page does. But a small page is less to
 // send than a CleanRange, and its vCPU would wait behind all those of a large VM. So a VM that has
-// only small pages sends them as bulk.
+// only small pages sends them as bulk. So does one that stands still until its bulk has arrived:
+// the urgent lanes would only keep the bulk lanes from both hosts' locks.
 bool Supply::has_clean_range(Channel channel) const {
-  return table_.has_clean_range() &&
-         table_.layout().has_huge_pages() == (channel == Channel::kUrgent);
+  const bool are_urgent = table_.layout().has_huge_pages() && !sweep_.awaits_rest();
+  return table_.has_clean_range() && are_urgent == (channel == Channel::kUrgent);
 }
 
 std::optional<ChunkRange> Supply::take_clean_range(Channel channel,
