@@ -4,8 +4,7 @@ from pathlib import Path
 
 import pytest
 from rig import wait_until
-from support import QUERIES, spec
-from support.fleets import happens
+from support import ENDLESS, QUERIES, spec
 
 CRAWLS = {"link.max_rate": "1Mbit", "link.silence": "10s"}
 READER = dict(QUERIES, vcpus=1, write_fraction=0)
@@ -73,8 +72,12 @@ def test_a_move_has_one_lane_of_each_channel_until_its_turn(rig, waits_at):
     source, to, others = (a, c, 0) if waits_at == "source" else (c, b, 2 * ALL_LANES)
     name = begin(rig, source, to)
     source.wait(name, lambda move: move.awaits_turn)
-    wait_until(lambda: lanes_into(to) >= others + 2, "a lane of each channel")
-    assert not happens(lambda: lanes_into(to) > others + 2, 1)
+    # A later move waits for no turn. Once it has all its lanes, the first could have had its own.
+    later = begin(rig, source, to, precopy_passes=ENDLESS)
+    source.wait(later, lambda move: move.transferred_bytes > 0)
+    wait_until(lambda: lanes_into(to) >= others + 2 + ALL_LANES, "the later move's lanes")
+    source.cancel(later), source.wait(later), to.wait(later)
+    wait_until(lambda: lanes_into(to) == others + 2, "one lane of each channel to be left")
     assert source.status(name).awaits_turn
 
     for other in ahead:
