@@ -206,3 +206,8 @@ Two episodes of `./dev chaos --fast` from seed 7100, with 12 moves, kept every p
 
 ## The code
 [short-of-cores.patch](short-of-cores.patch) has the receipts. It was written on an earlier form of the commit "Take no stalling host for a slow link", before the new fault path.
+
+## Without the emulator
+We tried again to have an agent take its own delays for a slow link, on bare loopback at a nominal 25 Gbit, with 1 GiB in pure postcopy. One agent had one or two cores, which three or four busy loops on each shared, with and without real-time priority.
+In eight single runs, of which four starved the source and two had small pages, `explain` never said that the link was taken for slow or contended. The moves took 0.5 to 3.3 s. So nothing was changed.
+One report of a free link that was taken for contended [had another cause](../bugs/transfer/slow-link-taken-for-contended.md).
