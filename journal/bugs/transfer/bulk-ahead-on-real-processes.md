@@ -37,8 +37,8 @@ That was slow-link's 2.2 MiB, by reading. Only priority in the network helps the
 
 ## A later look, which changed nothing
 **Bytes that a socket has not taken.** A review suspected that they pass the gate uncounted when a stopped destination reads again. We stopped one for 100 ms in precopy at a nominal 25 Gbit, six times with buffers of 4 MiB and six with the kernel's default. No bulk lane had an unsent byte in its socket, so none had any behind it either.
-The window, and the rule that an overdue lane gets nothing more, keep what is in flight within the peer's buffers. That was on crowded cores, where the link was not full.
+By reading, the window and the rule that an overdue lane gets nothing more keep what is in flight within the peer's buffers. That was on crowded cores, where the link was not full.
 Counting those bytes would not be enough anyway. A lane holds some back only when its socket is full, and the kernel then sends more than the bound at the peer's word.
 
-**`drain`.** Two runs on 20 cores of a shared machine had 1,063 and 1,679 KiB at their worst, with 3 of 761 and 8 of 527 samples over the bound. All lay well within a postcopy, and none at a pause, where precopy's long frames end.
+**`drain`.** Two runs on 20 cores of a shared machine had 1,063 and 1,679 KiB at their worst, and were over the bound in 3 and 8 separate milliseconds. All of those lay in a postcopy, the earliest 10 ms after its pause, so precopy's long frames were not the cause.
 The emulator read up to 7 and 10 ms late in those runs, so they cannot tell the agent from the lab. The 518 to 668 KiB of a quiet machine remain untraced. The link's `series` gives the millisecond of each such sample, which is where to begin.
