@@ -55,6 +55,11 @@ So previews lengthen a pause that does not wait for the rest, and are off there.
 One urgent lane would have needed no rule on when ranges may wait behind bulk, but gained nothing. [Its patch](the-pause-at-768-gib-one-lane.patch) is kept.
 The choice rests on single runs, and gains about 5 ms. If the bulk lanes are stuck, the ranges leave only at the handover, which is at most `migration.max_blackout` after the last scan.
 
+In the simulator, full-size-rows' pause ends at about the 50 ms that it is allowed either way. With both changes, three seeds have 380 to 610 faults for 6,900 to 7,000, and pause 0.5 to 0.7 ms longer.
+full-size ends in a storm there without waiting for its rest, and does not change.
+
+**The finished code has not been timed on a quiet machine here,** so this page does not show that the limit of 35 ms is met.
+
 ## What stands in the way of 20 ms
 What was written during the last pass takes 13 to 20 ms by itself. Each block is read whole on both hosts, to find and to check its patch. One core takes 0.55 to 0.65 µs for that at the source, with nothing else to do, and twice as long in a move.
 Prefetching further ahead, or only into the second cache, showed no gain. Handing over sooner gives a pause of 18 to 25 ms, but then 9,000 faults with a p99 of 7 to 9 ms.
