@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (98), [reporting](reporting/README.md) (78), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (71).
+By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (99), [reporting](reporting/README.md) (78), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (74).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.
@@ -17,11 +17,8 @@ By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [own
 - [A restart of an agent whose disk hangs freezes its VMs in postcopy](service/restart-on-a-hung-disk.md): open.
 - [The trial of the packages once found a domain not running](tests/package-trial-found-a-domain-not-running.md): open.
 - [A loan is forgotten when the urgent channel falls silent](transfer/loan-is-lost-with-its-lane.md): open.
-- [The 25th move to a host fails, and blames the network](transfer/long-line-of-moves-fails.md): open.
-- [Moves that wait for their turn keep 16 lanes each, which delays faults and starves a small agent](transfer/moves-in-line-keep-all-lanes.md): open.
 - [Thin memory is counted but not reserved, and is charged to the agent](transfer/thin-memory-is-not-reserved.md): open.
 - [Four moves on two cores lost lanes for minutes, on a crowded machine](transfer/two-cores-on-a-crowded-machine.md): open.
-- [Zeroing 1 GiB pages for one VM stalls the faults of another](transfer/zeroing-stalls-another-vm.md): open.
 - [A wrong clock had a drain or a rollout count an earlier move, or pass over a loss](fleet/clocks-decided-which-moves-count.md): partly fixed.
 - [A host kept its grant without end for an instance that was soft-deleted during the patch](fleet/grant-kept-for-a-soft-deleted-instance.md): partly fixed.
 - [Old members of a restored etcd elect a second planner](fleet/old-etcd-members-elect-a-second-planner.md): partly fixed.
@@ -78,3 +75,4 @@ By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [own
 - [With many vCPUs, the p99 of faults is over 5 ms](transfer/faults-over-5-ms.md): partly fixed.
 - [On a path of over 200 ms, healthy lanes were given up again and again](transfer/long-path-loses-its-lanes.md): partly fixed.
 - [Several sources on a link that has slowed down put too much bulk ahead of a fault](transfer/several-sources-on-a-slowed-link.md): partly fixed.
+- [Zeroing 1 GiB pages for one VM stalled the faults of another](transfer/zeroing-stalls-another-vm.md): partly fixed.

@@ -19,6 +19,8 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [vaes-without-avx512](vaes-without-avx512.md): calling ipsec-mb's VAES routines by name, since its own choice needs GFNI.
 - [cycles-at-a-hundred-gbit](cycles-at-a-hundred-gbit.md): where the data path's CPU time goes, and what did not pay.
 - [long-frames-in-precopy](long-frames-in-precopy.md): frames are small only where a fault can follow, which saves a quarter of the CPU time.
+- [keeping-the-link-supplied](keeping-the-link-supplied.md): two rules had capped precopy at three lanes, which slow cores need more than.
+- [slow-cores-at-a-hundred-gbit](slow-cores-at-a-hundred-gbit.md): why a page of 1 GiB, and heavy writers, do not fill 100 Gbit, and what was tried.
 
 ## Finding what has changed
 - [write-tracking-evidence](write-tracking-evidence.md): only a page that is proved clean is believed. *Partly replaced.*
@@ -46,6 +48,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [postcopy-cap](postcopy-cap.md): an operator caps postcopy, and the heaviest writers are slowed until it fits.
 - [dry-run](dry-run.md): predicting a move from a sample of blocks.
 - [short-passes-at-full-size](short-passes-at-full-size.md): one frame for scattered bulk, and an index of the dirty log.
+- [the-pause-at-768-gib](the-pause-at-768-gib.md): fewer turns at the lock for the last scan, and previews of the log that let written blocks leave while it is collected.
 - [zeroing-beside-the-pass](zeroing-beside-the-pass.md): huge pages are reserved first, and zeroed beside the first pass.
 
 ## Serving faults in postcopy
@@ -65,6 +68,7 @@ Each page has the problem, every option with its figures, the choice, and the wr
 - [the-destination-in-a-storm](the-destination-in-a-storm.md): one thread for traps and requests, four turns at the lock for a frame, and who repeats a request.
 - [the-last-storms](the-last-storms.md): bulk rests in a burst of small pages, cheaper scattered blocks, and why crowd still misses.
 - [late-release](late-release.md): why the slowest fault of a crowd had doubled, and when stripes stop trapping.
+- [faults-wait-for-nobody-else](faults-wait-for-nobody-else.md): one lane of each channel for a move in line, zeroing that yields, and a deputy for the thread that reads traps.
 
 ## Surviving failures
 - [fence](fence.md): a mark on shared storage keeps a paused copy from running once the VM has run elsewhere. *Partly replaced.*

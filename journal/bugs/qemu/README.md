@@ -81,6 +81,7 @@
 | [A reset at a waiting destination changed memory that had arrived](reset-at-a-waiting-destination.md) | fixed |
 | [`virsh blockresize` aborted a paused domain that had yet to be handed over](resize-aborted-an-unowned-copy.md) | fixed |
 | [A resize left the hash of a sector that was gone](resize-left-a-stale-sector.md) | fixed |
+| [A guest stood still for up to 46 ms after QEMU had reported that it runs](resume-waited-for-the-descriptor-table.md) | fixed |
 | [QEMU aborted if the room for its threads was taken in the pause](room-for-threads-was-taken.md) | fixed |
 | [QEMU 10's `-run-with user=` and `chroot=` were not refused](run-with-not-refused.md) | fixed |
 | [A restarted agent says that a QEMU has ended, which still runs](running-qemu-said-to-have-ended.md) | fixed |

@@ -5,16 +5,14 @@
 | bug | state |
 | --- | --- |
 | [A loan is forgotten when the urgent channel falls silent](loan-is-lost-with-its-lane.md) | open |
-| [The 25th move to a host fails, and blames the network](long-line-of-moves-fails.md) | open |
-| [Moves that wait for their turn keep 16 lanes each, which delays faults and starves a small agent](moves-in-line-keep-all-lanes.md) | open |
 | [Thin memory is counted but not reserved, and is charged to the agent](thin-memory-is-not-reserved.md) | open |
 | [Four moves on two cores lost lanes for minutes, on a crowded machine](two-cores-on-a-crowded-machine.md) | open |
-| [Zeroing 1 GiB pages for one VM stalls the faults of another](zeroing-stalls-another-vm.md) | open |
 | [One poisoned page killed the source's agent, and every agent after it](a-poisoned-page-killed-every-agent.md) | partly fixed |
 | [On real processes a fault can find more bulk ahead of it than the bound](bulk-ahead-on-real-processes.md) | partly fixed |
 | [With many vCPUs, the p99 of faults is over 5 ms](faults-over-5-ms.md) | partly fixed |
 | [On a path of over 200 ms, healthy lanes were given up again and again](long-path-loses-its-lanes.md) | partly fixed |
 | [Several sources on a link that has slowed down put too much bulk ahead of a fault](several-sources-on-a-slowed-link.md) | partly fixed |
+| [Zeroing 1 GiB pages for one VM stalled the faults of another](zeroing-stalls-another-vm.md) | partly fixed |
 | [`max-rate 0Mbit` lifted the cap](a-cap-of-zero-lifted-the-cap.md) | fixed |
 | [With lending, a kill between settling and sealing left a move that never ended](a-kill-before-sealing-left-pages-lent.md) | fixed |
 | [`explain` left a stall unexplained if it struck a lane that was just connecting](a-lane-that-was-never-up-was-unexplained.md) | fixed |
@@ -42,12 +40,15 @@
 | [Lending's look for a gap was fooled by the legacy layout](lending-in-the-legacy-layout.md) | fixed |
 | [Lines of a description were not compared](lines-of-a-description-not-compared.md) | fixed |
 | [One fault of its load left a paused VM behind another's storm](load-that-faults-starves-the-pause.md) | fixed |
+| [The 25th move to a host failed, and blamed the network](long-line-of-moves-fails.md) | fixed |
 | [Postcopy sent the same chunks for ever on a long path](long-path-sends-for-ever.md) | fixed |
 | [A low cap on the rate was exceeded up to twice](low-cap-was-doubled.md) | fixed |
 | [A write that tracking missed was silent](missed-write-was-silent.md) | fixed |
+| [Moves that waited for their turn kept 16 lanes each, which delayed faults and starved a small agent](moves-in-line-keep-all-lanes.md) | fixed |
 | [Each new downtime woke the source of a move that had ended](new-downtime-woke-an-ended-move.md) | fixed |
 | [Every pass but the first said that nothing was left of it](nothing-left-in-a-later-pass.md) | fixed |
 | [One failed call of the userfaultfd was never repeated](one-failed-userfaultfd-call-froze-a-vm.md) | fixed |
+| [Short outages emptied the line of moves for good](outages-emptied-the-line.md) | fixed |
 | [A VM could be handed over into a path that carries no memory](path-drops-large-packets.md) | fixed |
 | [Another VM's faults froze a paused VM for 5 s, and failed its move](paused-vm-starved-by-faults.md) | fixed |
 | [A paused VM's bulk held up the faults of its own load](paused-vms-bulk-delays-its-own-load.md) | fixed |
@@ -65,6 +66,7 @@
 | [A migration with silent lanes kept the link empty](silent-lanes-hold-the-link.md) | fixed |
 | [A chunk that took over 0.3 s on its lane never arrived](slow-chunk-never-arrives.md) | fixed |
 | [A link that was slower than `link.rate` was sent everything many times](slow-link-is-sent-everything-again.md) | fixed |
+| [A free link of 0.5 Gbit or less was taken for contended, and halved](slow-link-taken-for-contended.md) | fixed |
 | [Sound lanes were dropped as silent when an agent's cores were full](sound-lanes-dropped-on-full-cores.md) | fixed |
 | [Once the budget for copies was spent, a fault was left on a stuck lane](spent-budget-left-a-fault-on-a-stuck-lane.md) | fixed |
 | [With lending on 1 GiB pages, a spent budget waited for the wrong pages](spent-budget-waited-for-the-wrong-page.md) | fixed |
@@ -73,5 +75,6 @@
 | [`explain` could not tell why a fault had waited for a source that was stopped before it](stop-before-a-fault-unexplained.md) | fixed |
 | [A thin VM whose regions share a file could not move](thin-vm-counted-many-times.md) | fixed |
 | [A thin VM took up to 512 times the room that it was admitted for](thin-vm-swelled-on-huge-tmpfs.md) | fixed |
+| [The thread that reads faults could wait for a VMM's lock, or for another VM's handover](trap-thread-waited-for-a-vmms-lock.md) | fixed |
 | [In a drain, moves that had waited for their turn used three lanes of eight](waiting-moves-kept-three-lanes.md) | fixed |
 | [Zeros filled a thin VM's holes, and the full tmpfs was taken for the loss of its memory](zeros-filled-a-thin-vm.md) | fixed |
