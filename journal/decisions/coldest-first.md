@@ -26,12 +26,31 @@ The last three have the guests of [the crowds below](#crowds-of-768-gib), whose 
 [coldest-first-trial.patch](coldest-first-trial.patch) applies to c93e8365, and has each row behind a switch in the environment. `T_NORESCAN=1` is the design that lost.
 
 ## On real processes
-crowd, twice each in turn with fa98b1fa, on 20 cores of a shared machine. Every byte was right. A star marks a void run. These figures also hold the other changes since that release.
+fa98b1fa and f7eda62c in turn, with TLS, on a quiet machine of 32 EPYC cores. No run was void. **The later commit also keeps the link fuller, and has a shorter last scan**, so the tables above and below show what the order gains by itself.
 
-| | fault p50 ms | p99 | slowest | late s | postcopy s | total s |
+| crowd, three runs | fault p50 ms | p99 | slowest | late s | blackout ms | postcopy s | total s | passes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fa98b1fa | 38, 33, 35 | 49, 52, 64 | 92, 169, 128 | 1.27, 1.06, 1.10 | 16, 12, 14 | 1.17, 1.14, 1.16 | 17.0, 15.4, 15.4 | 4 |
+| coldest first | 16, 16, 17 | 30, 26, 30 | 63, 66, 60 | 0.50, 0.50, 0.51 | 12 | 0.53, 0.52, 0.53 | 13.2, 13.2, 13.0 | 16, 16, 15 |
+| ratio of medians | 0.47 | **0.58** | 0.49 | 0.46 | | 0.46 | 0.86 | |
+
+| 768 GiB, one run each: before; after | p50 ms | p99 ms | its ratio | late s | total s | the agent's memory, MiB |
 | --- | --- | --- | --- | --- | --- | --- |
-| fa98b1fa | 27.8, 30.2\* | 50.5, 134\* | 117, 367\* | 0.88, 1.39\* | 0.87, 1.26\* | 13.1, 14.0\* |
-| coldest first | 13.7, 15.4 | 27.9, 37.3 | 50, 73 | 0.41, 0.46 | 0.44, 0.49 | 13.8, 13.0 |
+| crowd-mild-skew | 37.5; 17.1 | 44.5; 33.5 | **0.75** | 1.23; 0.52 | 50.0; 46.4 | 3,506; 3,499 |
+| crowd-wide-records | 32.9; 25.4 | 38.3; 31.5 | **0.82** | 1.24; 1.01 | 47.2; 48.7 | 3,507; 3,481 |
+| crowd-steep-skew | 33.0; 18.4 | 39.7; 23.6 | 0.59 | 2.11; 1.05 | 52.6; 53.9 | 3,509; 3,483 |
+
+**crowd misses a p99 of half, and two of the three large crowds miss 0.65.** In crowd and crowd-mild-skew, what is left has more than halved, and the typical fault with it. But their p99 lies 10 to 16 ms above the typical fault, where the simulator has under 5.
+That tail was not traced here. [Earlier](short-passes-at-full-size.md#crowd) it was vCPUs that waited for a core. crowd-wide-records still leaves 0.78 s, since its hot set moves every 4 s.
+
+SQLite's uniform-2m ran beside them. The first of fa98b1fa's three runs gave no figures within 40 s.
+
+| | normal, thousand transactions a second | in precopy | work lost, s | total s |
+| --- | --- | --- | --- | --- |
+| fa98b1fa | 1,517, 1,553 | 880, 854 | 1.7, 1.9 | 4.6, 4.5 |
+| f7eda62c | 1,747, 1,947, 1,923 | 786, 896, 923 | **2.6, 2.5, 2.4** | 4.3, 4.4, 4.3 |
+
+It does about as much during the move, but loses more, since it ran a fifth faster before the move. **That difference is unexplained.** In one traced run, writes were counted only in the last 0.2 s of precopy, where the old rule applied too.
 
 ## Crowds of 768 GiB
 They are in `lab/scenarios/untuned`. The simulator's link is always full, so these figures show the order alone. Each cell has the figure before, and after.
