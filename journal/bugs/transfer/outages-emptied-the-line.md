@@ -15,6 +15,8 @@ Each move was also expected to use a sixteenth of the whole link, so once enough
 
 After those four blackholes, and after one of 8 s, two moves send and 18 wait. After a kill of the destination's agent that was so in five of eight runs on crowded cores. In the others three to six sent. In the one that was traced, the first two had slowed to under a sixteenth of the link.
 
+**The fix's own bug.** Another independent test found that a move in line never began on a link that was never up for 2.5 s, even with a seat free. Outages that follow each other so closely now hold it back for 10 s in all. After that only the second rule keeps the line.
+
 **Cost.** After an outage, a turn can begin up to 2.5 s later. A fifth stalled move keeps its seat until another is no longer stalled, or until its turn ends.
 
-**Tests.** `TurnTest.KeepsItsPlaceInLineThroughAnOutageOfTheOneAhead` and `TurnTest.ALineDoesNotFollowMovesThatAllStall`, on virtual time. Each fails without its part of the fix.
+**Tests.** `TurnTest.KeepsItsPlaceInLineThroughAnOutageOfTheOneAhead` and `TurnTest.ALineDoesNotFollowMovesThatAllStall`, on virtual time, and `TurnTest.BeginsThoughTheLinkNeverStopsFlapping`. Each fails without its part of the fix.
