@@ -31,6 +31,7 @@ One that finds it taken sleeps, and is given the lock while it has no core. The 
 
 If 32 pages were waited for within the last 200 ms, `LateRelease` leaves the stripes trapping for the rest of that time, on a thread of its own. A trap, or a move that wants to track writes, releases them at once.
 The move can end first because it no longer matters who fails: the VMM closes its stripes when it hears of the arrival, and the agent's close at its death or at the end of the wait, which ends their trapping too.
+The source and the VMM hear of the end at once, but the destination shows its outcome only after the release. At first it did not wait, and CI's chaos runs found the memory of a completed move still trapped.
 An agent that is stopped within those 200 ms holds up a vCPU that touches an unmapped page, as it would have a moment before.
 
 Small pages and page lending are left as they were. Their library changes the mappings when it hears of the arrival, which needs the trapping to have ended.
@@ -48,4 +49,4 @@ thin-storm's p99 was 4.4 ms before and 4.3 after, by medians. A host that gives 
 
 **What is left** is one wait for a core, which grows with the queries that the guest has to catch up on, and so with the length of postcopy.
 
-**Tests.** `LateReleaseTest` and `FaultsInAStorm.OnlyACrowdIsGivenTimeToGetItsCores`.
+**Tests.** The rule `leaves_nothing_behind` of `./dev chaos`, `LateReleaseTest` and `FaultsInAStorm.OnlyACrowdIsGivenTimeToGetItsCores`.

@@ -20,12 +20,18 @@ void await_trap(const FaultQueues& stripes, Instant deadline) {
 }  // namespace
 
 void LateRelease::start(FaultQueues stripes, Instant due) {
+  due_ = due;
   left_->store(stripes);
   // Nobody joins it, since a VMM can hold the kernel's locks for as long as it likes.
   std::thread([left = left_, stripes = std::move(stripes), due] {
     await_trap(stripes, due);
     release(*left);
   }).detach();
+}
+
+void LateRelease::await() {
+  std::this_thread::sleep_until(due_);
+  finish();
 }
 
 void LateRelease::release(Left& left) {

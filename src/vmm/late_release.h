@@ -9,7 +9,7 @@
 
 namespace pageferry {
 
-// Ends the trapping of an arrived VM's stripes a little later, while nobody waits for that.
+// Ends the trapping of an arrived VM's stripes a little later, and the VMM does not wait for that.
 //
 // Each stripe's release takes the VMM's address space for writing, and a vCPU that was woken needs
 // it once more. If hundreds were woken at once and wait for a core, each release makes some of them
@@ -23,12 +23,15 @@ class LateRelease {
   void start(FaultQueues stripes, Instant due);
   // When this returns, they are released.
   void finish() { release(*left_); }
+  // The same, but it waits until they are due.
+  void await();
 
  private:
   using Left = Synchronized<std::optional<FaultQueues>>;
 
   static void release(Left& left);
 
+  Instant due_;
   const std::shared_ptr<Left> left_ = std::make_shared<Left>();  // With the thread that waits.
 };
 
