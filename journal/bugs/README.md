@@ -3,7 +3,7 @@
 `./dev journal` writes this page. A new bug's page goes into its area's folder, and begins with its
 title, an empty line, and `**Open.**`, `**Partly fixed.**` or `**Fixed.**`.
 
-By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (99), [reporting](reporting/README.md) (78), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (30), [transfer](transfer/README.md) (74).
+By area: [fleet](fleet/README.md) (174), [libvirt](libvirt/README.md) (80), [ownership](ownership/README.md) (174), [qemu](qemu/README.md) (99), [reporting](reporting/README.md) (78), [security](security/README.md) (32), [service](service/README.md) (58), [tests](tests/README.md) (31), [transfer](transfer/README.md) (74).
 
 ## Unfinished
 [The known issues](../../docs/known-issues.md) say what a user can do about these.

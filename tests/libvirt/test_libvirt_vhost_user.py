@@ -11,6 +11,7 @@ from libvirt.host import QEMU_UID
 from qemu import versions
 from rig import wait_until
 from rig.process import Process
+from support.fleets import happens
 from support.libvirt.basics import A_MINUTE_MS, CRAWL, moved
 from support.libvirt.kinds import VHOST_USER
 
@@ -73,8 +74,15 @@ class Stallable:
             )
             return re.search(r"ESTAB +[1-9]\d* .*nbd\.sock", sockets)
 
-        self.server.signal(signal.SIGSTOP)
-        wait_until(has_unread_request, "a request to the stopped server", every=0.05)
+        def is_caught():
+            self.server.signal(signal.SIGSTOP)
+            if happens(has_unread_request, 2):
+                return True
+            # It may have read the requests of all the guest's readers, and then no other comes.
+            self.server.signal(signal.SIGCONT)
+            return False
+
+        wait_until(is_caught, "a request to the stopped server", every=0.05)
 
 
 def booted(cloud, backend, **fields):

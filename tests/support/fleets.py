@@ -58,7 +58,7 @@ def refusal(machine):
 
 
 def happens(condition, seconds):
-    """Whether it comes true in that time. Use it only for what must not."""
+    """Whether it comes true in that time. Use it for what must not, or may be tried again."""
     with contextlib.suppress(RigError):
         return bool(wait_until(condition, "", seconds, every=0.1))
     return False

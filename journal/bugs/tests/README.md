@@ -26,6 +26,7 @@
 | [ThreadSanitizer blamed a test for reading the text of a call's error](race-detector-blamed-grpcs-own-bytes.md) | fixed |
 | [The referee of libvirt's chaos repaired what no fault of libvirt's had caused](referee-repaired-too-much.md) | fixed |
 | [A test counted a reservation among the writes of a blackout](reservation-counted-in-the-blackout.md) | fixed |
+| [A test waited for an unread request that could not come](stopped-server-had-read-every-request.md) | fixed |
 | [A test expected the source's libvirtd to hear of postcopy first](test-expected-an-order-of-two-libvirtds.md) | fixed |
 | [A test killed QEMU before the guest had run](test-killed-qemu-before-the-guest-had-run.md) | fixed |
 | [A test of what a move waits for caught only a passing answer](test-of-waits-caught-a-passing-answer.md) | fixed |
