@@ -34,6 +34,7 @@ Each is of the commit that it names. [docs/performance.md](../../docs/performanc
 - [missed-limits](missed-limits.md): the goals that were missed, and what stood in the way.
 - [cost-of-the-cures](cost-of-the-cures.md): what the cures of the bugs cost in time.
 - [cost-of-the-cures-after-fa98b1fa](cost-of-the-cures-after-fa98b1fa.md): four scenarios, in turn with that release.
+- [speed-after-fa98b1fa](speed-after-fa98b1fa.md): the crowds, the pause and seven other scenarios, in turn with that release, and what got worse.
 - [pause-under-qemu-after-fa98b1fa](pause-under-qemu-after-fa98b1fa.md): what the adapter's cures cost, PostgreSQL's gap, and a storm of 5,000 faults with 255 vCPUs.
 - [leads-of-the-last-testers](leads-of-the-last-testers.md): what they saw, and nobody followed up.
 - [cures-from-the-other-side](cures-from-the-other-side.md): plain use of the cures of b1b81e6d's bugs, and a second reading of the tests that they restaged.
