@@ -11,6 +11,9 @@ All ran on one machine of 32 cores. Separate machines were not borrowed for this
 **The method.** `./dev bench FILE --report` has the guest's own times, each agent's CPU time, and what `pageferry explain` measured of the link
 and of the ten slowest faults. The fleet's figures come from the hosts' records of `./dev bench fleet --keep-logs`, in hours of the fleet's own time.
 
+## After a full link and the coldest blocks first: 2286fdb6
+[Its own page](speed-after-fa98b1fa.md#where-the-time-goes) has the table, beside fa98b1fa.
+
 ## One commit, measured whole: fa98b1fa
 Medians, with the worst in brackets, in turn with b1b81e6d. [one-commits-figures](one-commits-figures.md) has the method, every run and each miss.
 
